@@ -5,7 +5,7 @@
 
   <groupId>io.arcstore</groupId>
   <artifactId>arcstore-parent</artifactId>
-  <version>0.3.1</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A distributed JSON document store.</description>
 
@@ -25,7 +25,9 @@
     <module>controller</module>
     <module>node</module>
     <module>storage</module>
+    <module>archive</module>
     <module>client</module>
+    <module>client-bundle</module>
     <module>server</module>
     <module>bench</module>
     <module>cli</module>
@@ -118,7 +120,12 @@
       </dependency>
       <dependency>
         <groupId>io.arcstore</groupId>
-        <artifactId>arcstore-client</artifactId>
+        <artifactId>arcstore-archive</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.arcstore</groupId>
+        <artifactId>arcstore-client-core</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -179,6 +186,11 @@
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>
+      </dependency>
+      <dependency>
+        <groupId>io.micrometer</groupId>
+        <artifactId>micrometer-core</artifactId>
+        <version>1.15.4</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

@@ -6,11 +6,11 @@
   <parent>
     <groupId>io.arcstore</groupId>
     <artifactId>arcstore-parent</artifactId>
-    <version>0.3.1</version>
+    <version>0.4.0</version>
   </parent>
 
-  <artifactId>arcstore-client</artifactId>
-  <description>The Java client.</description>
+  <artifactId>arcstore-client-core</artifactId>
+  <description>The code of the Java client. Applications depend on arcstore-client, which bundles it.</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -28,6 +28,11 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.arcstore</groupId>
     <artifactId>arcstore-parent</artifactId>
-    <version>0.3.1</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>arcstore-controller</artifactId>

@@ -5,12 +5,13 @@
 
   <groupId>io.arcstore.examples</groupId>
   <artifactId>examples</artifactId>
-  <version>0.3.1</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>Applications of the installed client. Run scripts/install-client first.</description>
 
   <modules>
-    <module>shop</module>
+    <module>netty</module>
+    <module>java-shop</module>
     <module>ycsb</module>
   </modules>
 
@@ -23,7 +24,7 @@
     <dependency>
       <groupId>io.arcstore</groupId>
       <artifactId>arcstore-client</artifactId>
-      <version>0.3.1</version>
+      <version>0.4.0</version>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

@@ -38,4 +38,4 @@ It needs [format version 6](recover-before-finalization.md). An arc that is crea
 A review suspected that they can fall, and five recoveries of one arc on real nodes lowered them twice. Each starts at the cluster's initial version plus a random gap below 2^44, while the documentation promised a jump.
 
 No surviving node knows the last version, and neither restores nor accepted log losses are recorded in the topology, so no upper bound exists. Versions promise no order, only that none repeats.
-The random gap keeps that with a probability like that of a [restore](../docs/backup.md#versions). We corrected the documentation, and changed no code.
+The random gap keeps that with a probability like that of a [restore](../docs/operating/backup.md#versions). We corrected the documentation, and changed no code.

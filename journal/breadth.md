@@ -8,7 +8,7 @@ median over the calls. A page would hide a stall, because the client hedges.
 
 All processes shared a 32-core machine with unrelated builds and tests, at a load average of 58 to 90. The times are therefore inflated and
 noisy, the small rows are barely warmed up, and any call that lasts a second shows a stall of 10 to 30 ms from scheduling alone. Use them
-for ratios only. Current figures are in [docs/performance.md](../docs/performance.md#other-figures).
+for ratios only. Later figures are in [superseded-performance.md](superseded-performance.md#other-figures).
 
 ## Results
 

@@ -1,4 +1,4 @@
-# Open: `check-stop` passes although the remaining owners cannot reach each other
+# `check-stop` passed although the remaining owners could not reach each other
 
 **Found by** an independent tester. One node led all arcs of three owners, and the link between the other two was blocked. All requests succeeded, and
 `node check-stop` of the leader exited with 0. After its stop, those arcs returned 503. No data loss was seen.
@@ -10,7 +10,9 @@
 **Rejected.** Inferring the link from other arcs that one of the two leads. They may share no such arc, as in the test, and a node is also missing from `liveVoters` while it recovers one replica.
 Requiring such an arc as proof would refuse the restart of a healthy node.
 
-**Possible fix, not tried.** `PeerMonitor` already tracks each peer that shares an arc. An optional field of `NodeStatus` could list the unreachable ones, and `StopSafety` could require a remaining owner that reaches
-a majority. Earlier releases would report none, and so block no upgrade. It needs a test on idle nodes, which notice a cut or a restart seconds later, and one with the targets of a move.
+**Fix.** `NodeStatus` lists the unreachable peers that share an arc with the node. If the leader is to stop, or the arc is moving, `StopSafety` requires a majority whose nodes all reach each other.
+One owner that reaches a majority is not enough: with five owners, its log may be older than theirs. A link counts as cut if either end says so.
 
-**Test.** `StatusTest.leaderCannotStopWhileItsFollowersArePartitioned` is an expected failure. `leaderCanStopWhileItsFollowersReachEachOther` is its control.
+**Limits.** Idle nodes notice a cut after about 4 s. A node of 0.3.1 reports no peers, so a link between two of those is not checked.
+
+**Tests.** `StatusTest`: a cut between the followers, between idle nodes, and between the targets of a move.

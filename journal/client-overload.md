@@ -78,3 +78,18 @@ the successes (26,000 to 64,000 calls/s) say nothing about the change; the run w
 | First and third change | 3,500 to 5,500 | At most 40 | 28,000 to 56,000 |
 
 Open: below capacity, on nodes that are all short of CPU, 9 to 20% of the write attempts got `NOT_OWNER`, and almost none on 0.2.0. The probable cause is that the leader is briefly stalled, and so counts as clearly slower.
+
+## A saturated I/O thread
+
+Below 16,384 calls, a client admitted every call to the queue of its thread, and the router counted the timeout from the end of that wait. So the wait settled at the timeout, and a call could take twice that.
+Passing on only the remaining timeout would have left every call without time for its answer.
+
+`QueueWaitPolicy` deducts the wait, and refuses a call that has waited for three quarters of its timeout with `OVERLOADED`. From then on the limit is a quarter, until a read timeout passes without a refusal.
+In the queueing model of its test, at twice the capacity, over 95% of the thread's time starts calls that have half of their timeout left. With at most 128 calls the wait is a pause, and does not count. Before the first topology, only a wait of the whole timeout does.
+
+Real processes on a busy machine: one I/O thread whose callbacks take 2 ms, 1,000 reads/s for 20 s, and a timeout of 2 s. Three alternating runs each. The reads are the last 10,000.
+
+| | Successful reads | Of those, within the timeout | Their median | Longest call of the run |
+|---|---|---|---|---|
+| Before | 3,753 to 4,059 | 5 to 55 | 2.2 to 2.3 s | 2.7 to 3.6 s |
+| After | 3,836 to 4,258 | All | 0.66 to 0.80 s | 1.9 to 2.02 s |

@@ -72,6 +72,14 @@ What remains to try is a rehearsal of these faults in each process, clients incl
 It runs before the node's threads, because two threads that initialize classes in different orders can deadlock.
 Nodes with `--lazy-heap` or less than 1 GiB of heap skip it, so local clusters and tests start as fast as before, and small nodes need no more memory.
 
+## A rehearsal in the client
+
+On an idle machine a first split still gave shoppers one second with a p99 of 44 ms. Wall-clock samples of four nodes showed no long task, only about 40 ms of extra work on each loop. The log of loaded classes had the answer in the client:
+its first read across partitions kept both I/O threads in class loading and linking for 70 ms. We had looked there only for codecs.
+
+A client cannot host a cluster, but its router needs none. `SplitRehearsal` runs a second router through a split and 20 pages, with answers from memory, on the thread that derives the codecs.
+The I/O threads then loaded 12 classes at a split, against 86. The machine had a load average of 75, so the worst seconds of that pair of runs, 106 and 203 ms, say little.
+
 ## Open
 
 - [moments-of-change.md](moments-of-change.md) found further causes, and reverses the verdict on the trap limits.

@@ -6,4 +6,7 @@ An earlier report named a paused gateway, a slow look-up, and an unreachable nod
 
 **Fix.** The page is marked after 5 s without an answer, and a request ends after 60 s. A look-up clears the previous result first. The table and its filter include the drained mark.
 
+**A second case.** The pause between polls was three times the last request's duration, and any answer removed the mark. After a gateway had hung for 30 s, the page showed that answer as current for 90 s.
+The pause now ends after 10 s, and an answer that took more than 5 s stays marked. Each poll also repeats the look-up, which was never refreshed.
+
 **Tests.** `DashboardIT`.

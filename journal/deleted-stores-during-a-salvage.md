@@ -10,3 +10,9 @@ with a text that `NodeRunner` did not take for a missing file. The node then exi
 **Fix.** That text makes the node open its stores again too, which quarantines them.
 
 **Test.** `NodeRunnerTest.missingCurrentFileCountsAsAMissingFile`. No test forces the race.
+
+## A second race
+
+The same test timed out once more in CI. 150 repetitions on an idle machine passed; on two busy cores 3 of 496 failed, each with `the database is closed`.
+A failed reopening releases its lock before its exception reaches the dispatcher, and the writer of sidecars, which had waited for that lock, reported first. That message names no missing file, so the node exited.
+Now every access after a failed reopening throws the failure of the reopening (`FailedReopeningTest`).

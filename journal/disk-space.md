@@ -118,6 +118,16 @@ Its assertions are unchanged, and without `awaitFailedFlushes` it times out in 3
 Those runs showed that the flush after the deletion of the filler took up to 52 s, and over 30 s in 3 of 30 runs. We suspected requests that were queued but not yet running, which cost a second each.
 A request after a failure now waits until no flush has run for 1 s. That flush then took at most 6 s in 60 runs.
 
+### An ingestion that waited for its own flush
+
+The first run of the fault harness with transactions on full disks (`--faults DISK_FILLED_BY_WRITES,DISK_FILLED_EXTERNALLY,KILL`) left one node without any write, for good, although its disk had space again.
+Native stacks showed the cycle. A snapshot's table overlapped the memtable, so RocksDB flushed inside the ingestion, holding its write queue. That flush failed, and our request to repeat it waited for the queue.
+Rows probably make this frequent, because those of all arcs interleave. `TableIngester` now forbids that flush, and requests it itself. `FullManifestTest.importWhoseFlushHasFailed…` hung with the same two stacks before.
+
+The same run then passed: 2,109 transactions got `DISK_FULL`, 10,974 were applied, and all histories were strictly serializable. That is one run of five nodes at 1,500 calls per second on six shared cores.
+
+Two versions of that test passed without the fix: RocksDB flushes only if a key of the memtable lies within the table's range, not if their ranges overlap.
+
 ## A load that outran its compactions
 
 Loading 25 GB of JSON per node ended with `DISK_FULL` at 18 GB, although the tables settled at 8.5 GiB. There were two causes.
@@ -126,6 +136,13 @@ Loading 25 GB of JSON per node ended with `DISK_FULL` at 18 GB, although the tab
   was refused at 1,272 MiB of tables, with 287 MiB of such files. With that debt counted as spare, the same load ended with 133 MiB to spare. One run each.
 - That swing is only 15% of a disk, and we could not reproduce the rest on a file system of the node's own. The real machines had 32 GB free on a volume of 252 GB. Memtables, compactions and the
   backlog at which the writer slows down were sized by the volume, so the top levels could reach 15 GB, and the ballast took 8. They now follow the node's own space.
+
+### A backlog whose compaction did not fit
+
+With each `fsync` delayed by up to 40 or 80 ms, the node on 128 MiB of `FullFollowerIT` stalled for good in 3 of 4 runs, and two cases of `FullDiskIT` failed. Compactions wrote about 2 MB/s, and the delay of the writer allows 8.
+The whole backlog of level 0 counted as spare, so the node admitted writes and snapshots until that compaction no longer fitted. At 36 files RocksDB then stopped every write, also the deletions that would have made room.
+
+A backlog now counts as spare only up to a quarter of the headroom, so such a node answers `DISK_FULL` until it has compacted. The same case then passed in 4 of 4 runs. A store that is already in that state still needs free space from outside.
 
 ## The planner
 

@@ -135,7 +135,7 @@ either. Run separately and unchanged, it passed in 54 s on 16 cores and in 158 s
 ## A timeout of `FaultHarnessIT` under load
 
 It timed out once at a load average of 89; that log is lost. On four cores, its schedule passed beside 10 busy loops. Beside 32, `drain` exited with `no node supplied the topology within 5000 ms`.
-That needs no fault: with and without a paused peer, 14 such commands at once on one core all succeeded, and 30 all failed. A starved JVM does not connect within the 5 s. Nothing was changed.
+That needs no fault: with and without a paused peer, 14 such commands at once on one core all succeeded, and 30 all failed. A starved JVM does not connect within the 5 s. Nothing was changed then. Later, four tests of one CI run failed that way at load averages of 130 to 220. The first call loads classes for 0.45 s on an idle core, so commands now have a read timeout of 10 s.
 
 ## After the tree of members
 

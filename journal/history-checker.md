@@ -91,3 +91,8 @@ that ends without a verdict is repeated with 2. Each order gets the whole budget
 
 Symbolic versions for unknown writes would put constraints into the state; since all observed versions are known before the search, a finite
 choice among them is enough. Checking each document alone is cheaper but cannot see a partial batch or a page that mixes two snapshots.
+
+## A third order
+
+Seed 214 had 378 requests across roots, about 50 with an unknown outcome. Only the last read showed that one of those had deleted a document 15 s earlier. Penalties 32 and 2 found no verdict in 30 million steps each,
+nor did 0, 1, 4, 8, 16 and 64 in 3 million. A penalty of 256 found the linearization in 98,510. So penalties 32 and 256 now each get a sixteenth of the budget before the two full searches.

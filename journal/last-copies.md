@@ -51,16 +51,16 @@ Only a replica in a rebuild and its unopened child arcs are now excused, and onl
 
 ## Open
 
-- An installation makes the deletion of the old documents durable one flush before the new ones. A crash in between leaves that node without a copy, which was the last intact one if every other owner
-  is damaged at a document, the source only since it read it. This breaks the promise about the last copy, in the simulator; we have not shown it on real processes.
-  `InterruptedInstallationTest` has an expected failure, and the same steps with a later crash as its control. [Three attempts](#attempts-at-an-installation-that-keeps-a-copy) without a new stored format failed.
 - A replica that is rebuilt before the store has marked its damage can be rebuilt a second time.
 
 Closed since: an arc whose every replica is lost [is created again from a retained range](arcs-without-a-state.md).
 
 ## Attempts at an installation that keeps a copy
 
-We built three variants and kept none. Each ran the steps of `InterruptedInstallationTest` with 60 crash times, 10 ms apart, from the moment at which the replica discards its state,
+An installation made the deletion of the old documents durable one flush before the new ones. A crash in between left that node without a copy, which was the last intact one if every other owner
+was damaged at a document, the source only since it read it.
+
+We first built three variants without a new stored format, and kept none. Each ran the steps of `InterruptedInstallationTest` with 60 crash times, 10 ms apart, from the moment at which the replica discards its state,
 and with a random prefix of the unflushed batches surviving. The unchanged code lost the last copy in 16 of the 60.
 
 | Variant | Copies lost | Why it failed |
@@ -77,6 +77,22 @@ Not built:
 
 - A range deletion in the imported table file would make the replacement of the documents atomic. `SstFileWriter` of RocksJava 11.8.1 writes only point deletions.
 - The third variant with a stored flag for a mixed range, or an import file that survives a restart with its state. Both need a new stored format.
+
+### The fix: a prepared import
+
+All three attempts tried to make the replacement atomic. It need only be repeatable. The batch that deletes the old copy now also stores a record with the name of the import file
+and the metadata changes of the new state. The store ingests a hard link, keeps the file until the commit is flushed, and repeats the commit when it opens.
+
+| Decision | Why |
+|---|---|
+| The store finishes the import, not the node | A start reads metadata synchronously and trusts it to be durable. The node's recovery is unchanged: it finds a stored state ahead of its log, which it handled before. |
+| The write results are stored with the preparation, not inside its record | They can have many megabytes. Every release deletes the results of an arc without a state. |
+| The state is only inside the record | Release 0.3.1 would open a stored state and delete its documents for the marker. It ignores the record, so a rollback behaves as 0.3.1 always did, and no feature gate is needed. |
+| The record is void without its file, and the name is random | Release 0.3.1 deletes the file but leaves the record, which the next upgrade must not apply to newer data. So an import without documents has an empty file too. |
+| A hard link, not a move | After a move, a missing file could mean either an ingestion or a rollback. |
+
+`InterruptedInstallationTest` crashes at 26 times, 20 ms apart, with all or some unflushed batches lost. `InterruptedImportTest` kills a process on RocksDB 15 times.
+`InterruptedRebuildTest` needs a replica without a state, and now gets it by deleting the import file as a rollback does.
 
 ## A replayed write after an accepted loss
 

@@ -40,6 +40,30 @@ A review found the twin. Behind a stalling proxy, a batch of a killed `restore` 
 
 **Test.** `StaleWritesIT.restoreSucceedsOnlyAfterTheDeadlinesOfAKilledRestore`.
 
+## Without the wait
+
+An `import` of one record took 10.3 s, which made it useless for seeding a test.
+
+| Option | Why not |
+|---|---|
+| A flag that skips the wait | The default stays slow, and the flag is unsafe exactly when it is forgotten in a script. |
+| No wait for a small input | A corrected file with one record is a likely rerun. |
+| Conditional puts | A repeated import would read every old document first. |
+| Leases of running imports on the nodes | A node that has just started cannot know that there was none. |
+| Advance the clocks of all connections | Every application would retry one write per connection at each import. |
+| **Advance only the clocks of `import` and `restore`** | Chosen. |
+
+Their connections say so in the hello. `ExpireBulkWrites` adds 10 s to those clocks, which is to every deadline what waiting would be, so the earlier argument holds unchanged. A live import gets
+the new time with its refusal, and retries. Clients of 0.3.1 count as imports, since theirs cannot be told apart. The command still waits if any member is silent, knows a newer list of members, or has relayed a bulk write
+in the last 10 s, whose deadline is in another node's clock. The first version forgot those relays at a restart, while a leader could still hold them, so a restarted node of several now assumes one. It also waits with a token that has prefixes, which must not be able to disturb the imports of other tenants.
+
+**Result.** On three nodes and 4 busy cores, one record took 2.73, 2.28 and 2.27 s, beside 1.65, 1.68 and 1.76 s for a `put`; the command's own figure was 1.2, 0.9 and 0.9 s. An import of 300,000 records succeeded beside five small ones.
+A batch that takes longer to cross its link than the interval between other imports would never succeed; that was not tried.
+A token that may write everywhere can therefore delay imports, restores and every writer of release 0.3.1 by repeating the request, which has no rate limit.
+
+**Test.** `KilledImportIT` holds a killed run's batch in a proxy and releases it after the rerun. It replaces the two tests above, which only asserted the wait.
+Its first version also passed without the fix: it held the first attempt, which a node refuses anyway for its low watermark of 0.
+
 ## Open: other writers after a SIGKILL
 
 Behind that proxy, the batch of a killed `import` also overwrote an HTTP put that was acknowledged after the kill. The last write of any killed client or gateway can do that, until its deadline.

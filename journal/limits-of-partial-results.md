@@ -1,4 +1,6 @@
-# Open: shallow reads of a split root that get no partial result, or an early one
+# Shallow reads of a split root that get no partial result, or an early one
+
+**Fixed** since by [a work limit in keys](selections.md#a-work-limit-in-keys).
 
 **Found by** an independent tester on real processes, without any fault, on stripes with 300,000 orders that exist only as `orders/N/d`. No case gives a wrong answer.
 Each has an expected failure in `ExpensiveReadTest`. [The design of partial results](expensive-reads-time-out.md) has its own file.

@@ -1,6 +1,6 @@
 # `cluster start` failed on a removed node
 
-An independent tester killed a local cluster after `node remove --no-wait`.
+A test killed a local cluster after `node remove --no-wait`.
 
 **Cause.** Only a running node can tell which nodes were removed, and none ran.
 
@@ -26,3 +26,8 @@ timed out. The command's error was correct.
 
 **Fix.** The command runs on a virtual thread. So does the reader in `CommandOutputIT.exportContinuesAfterAPageTimesOut`, which also held the worker
 during `signalNode`. Limits, timing and assertions are the same.
+
+## An addition chose a removed id
+
+`MembershipIT` failed on a starved machine with "node n1 was removed and cannot join again". `cluster add` asked three nodes for the removed ids, and took no answer within 3 s for an empty list.
+It now asks the controller, which the addition needs anyway. `StartAfterRemovalIT.additionReusesNoRemovedIdIfOnlyTheControllerAnswers` tests it.

@@ -8,7 +8,7 @@
 
 **Fix.** `NodeConnection` writes a large buffer in slices of 64 KiB, and counts a shrinking backlog of its channel as activity. A progressive promise was rejected, because TLS does not pass the progress on.
 
-**Limit.** What the kernel has accepted must still arrive within 10 s. A node still closes the connection if a large frame is incomplete after 30 s, as [the manual](../docs/deployment.md) states.
+**Limit.** What the kernel has accepted must still arrive within 10 s. A node still closes the connection if a large frame is incomplete after 30 s, as [the manual](../docs/operating/deployment.md) states.
 So a put of 4 MiB needs about 1.1 Mbit/s, whatever its timeout.
 
 **Test.** `NodeConnectionTest.uploadKeepsItsConnectionWhileItProgresses`.

@@ -1,6 +1,6 @@
 # A lost report lets a fork's gateway stop the valid cluster
 
-**Open.** Found by an independent tester, with real processes and a proxy that reset one connection.
+**Fixed in 0.4.0**; see [stored-evidence.md](stored-evidence.md). The rest of this entry describes 0.3.1. Found by an independent tester, with real processes and a proxy that reset one connection.
 
 **Symptom.** A removed node ran a fork on a copy of its disk, met the valid history, and quarantined its stores. Later a gateway of that fork stopped the valid cluster until `cluster recover`.
 

@@ -11,3 +11,13 @@
 **Cost.** A cluster that shrinks below 50 nodes also returns to three owners of the controller. A change from 5 to 3 takes as long as a verification of all files, and any repair.
 
 **Rejected.** Refusing 3 for a single faulty node, as for 1: five nodes of which one is dead can neither remove it at factor 5 nor lower the factor then.
+
+## Damage after the check
+
+Only the command checked, once, so damage that was found before an arc's move could leave it without an intact owner.
+
+Each node now reports its damaged replicas to the controller. A move that only drops owners is requested only if a remaining owner has reported since the change of the factor, is reachable, and is intact.
+A pending one is withdrawn otherwise. The backlog stays above zero until the repair, and `cluster wait` names the node. Letting the planner choose an intact owner was rejected: it would unbalance the nodes for damage that a repair ends within seconds.
+
+The first version accepted any recent report, and its test failed: the plan ran before the next one. Damage that is found in the last second before a move is still missed, like damage just after it.
+Test: `LoweredFactorTest`.

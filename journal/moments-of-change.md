@@ -63,6 +63,14 @@ We measured their cost on 22 machines, each with three nodes, TLS and 6,000 page
 | Pace whenever the other voters are reachable and have been sent everything | If the disk of one of them hung, commits waited for the paced follower's whole backlog. Pacing now ends when an entry has waited 100 ms for its commit. `CatchUpTest` has the script. |
 | The longer backoff for every wake-up of a call | The first poll beside a responsive leader came after about 124 ms instead of 104, and `WriteOutcomeTest` failed. It is now at most 8 ms late. |
 
+## Pacing delayed the return of a demoted voter
+
+A node was paused for 15 s and demoted. One second after its return a second owner was cut off, and their shared arcs failed, although two owners ran. A demoted voter was admitted only once it had caught up, at 4 MiB/s per leader.
+Pacing ends when the quorum needs a follower, but that admission needs the lost owner's vote.
+
+A leader now admits a demoted voter as soon as the pacing delays it. It then equals a voter that returns within 10 s, and counts as live only once it has caught up. Ending the pacing instead would have restored the bursts above.
+On three nodes with 1,000 pages/s and 3,000 writes/s during the pause, 49 of 60 arcs lost their majority before the change, and no call failed after it, in one run each. `CatchUpTest` has the script.
+
 ## Open
 
 - The partitions of a split move at the same moment, so nearly all of twelve nodes flush and compact together, and a hedge finds no idle owner.

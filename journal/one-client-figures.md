@@ -2,7 +2,7 @@
 
 The figures of 0.1.0 and 0.2.0, from before the [production profile](production-profile.md). One client on plain sockets rewards batching that a fleet never gets.
 
-Figures for the [marketplace workload](../docs/benchmark.md), with all nodes on one machine. [fleet.md](../docs/fleet.md) has those for 240 to 1,000
+Figures for the [marketplace workload](../docs/internals/benchmark.md), with all nodes on one machine. [fleet.md](../docs/internals/fleet.md) has those for 240 to 1,000
 nodes on separate machines. No run returned a wrong answer.
 
 ## Targets
@@ -20,7 +20,7 @@ nodes on separate machines. No run returned a wrong answer.
 | Needless elections under full load | None | No change of leader at 85,000 pages/s or 35,000 writes/s | 3 | Met |
 | Page p99 during a growth | 15 ms, at most doubled | Shoppers: 2.9 to 4.4 ms per window, from 1.8 to 2.2 | 1 | Within budget on 12 nodes, but the worst window was **2.04 ×**; **missed** on the fleet |
 | Page p99 during a drain | 15 ms | Shoppers: 5.5 ms | 1 | Met on 12 nodes; **missed** on the fleet |
-| Page p99 during a giant seller's split † | 15 ms in every window | Over budget in 6 of 96 windows for shoppers, and 24 for [that seller](../docs/giant-roots.md#measuring) | 2 | **Missed** |
+| Page p99 during a giant seller's split † | 15 ms in every window | Over budget in 6 of 96 windows for shoppers, and 24 for [that seller](../docs/internals/split-roots.md#measuring) | 2 | **Missed** |
 | Durable writes per CPU-second | 3 × PostgreSQL | 2.91, 2.98, 3.29 × | 3 | **Missed** in 2 runs |
 | Write p99 at 35,000 writes/s | 10 ms | 9.2, 10.8, 13.3 ms on three nodes | 3 | **Missed** in 2 runs |
 | Writes into one arc † | 50,000/s | 50,000/s for 12 s, at p99 213 ms | 1 | Met |

@@ -76,15 +76,20 @@ A restart needs no new record to find the entries: the first recovery has logged
 
 **Cost.** Deleted text stays in the log while the save fails. A crash between the repair and the next checkpoint saves the entries again, as a second set `-repaired`.
 
-**Still open.** Once the log has grown by 8 MiB since the failure, the node makes a last attempt, logs an error and resumes its checkpoints. A full disk reserves only 16 MiB for the log,
-and a checkpoint can delete only a prefix of it, so a longer wait would stop the deletes that free the disk. A replica that moves away also gives up its unsaved entries.
+**The bound.** 0.3.1 gave the entries up once the log had grown by 8 MiB, or when the replica moved away. A full disk reserves only 16 MiB for the log, and a checkpoint can delete only a prefix of it.
+The node now keeps them and refuses instead: its log counts as stalled and over its capacity, so the other owners continue as beside a hung disk. It then also tries to save on a critical disk.
+The destruction of a replica and the exit of a removed node wait for the save too.
+
+**Rejected.** Ending the process: its supervisor would start it again, and each start would allow another 8 MiB. Letting the log grow until the disk is full: the replay would have no bound.
+
+**Cost.** A disk that only deletes could have freed now needs an operator.
 
 **Failed attempt.** Repeating it only on a disk that is not full. An independent tester left a disk full by less than the size of its log, which then kept it full, and every put got `DISK_FULL`.
 A disk that stays critical still keeps its log until deletes or an operator free space.
 
 **Rejected.** Delaying the repair. The replica would then apply no deletes.
 
-**Tests.** `PendingSavedFilesTest`. `saveThatFailsUntilTheLogNeedsACheckpointIsRepeated` is an expected failure.
+**Tests.** `PendingSavedFilesTest`.
 
 ## The saver did not know a recent split
 
@@ -110,13 +115,13 @@ A plain write is ordered.
 **Fix, in part.** The coordinator remembers the latest transaction that any owner of the partition has reported, and saves the parts up to it in `unordered-*`.
 It cannot omit them: if the other owners are then lost, the batches that the lagging owner lacks are the last copy. After a log loss, the owner with the longest log reports first.
 
-**Still open.** The lagging owner's request can be the first that a coordinator's process sees: after its restart, or when `recover --lost` makes all owners ask at once.
-The files are needed before the override, when it is unknown which log continues. A whole fix needs a transaction number in each record, to compare with the state that continues.
+**Limit.** The lagging owner's request can be the first that a coordinator's process sees: after its restart, or when `recover --lost` makes all owners ask at once.
+The files are needed before the override, when it is unknown which log continues.
 
 **The manual no longer has steps that apply files unchecked.** Each version of them had a counterexample, because a record has no version and no log index. The operator now compares each
 coordinate with an export, and the order of the sets is only a guide. The report of `recover` and `scrub` says so too.
 
-**Tests.** `SavedFileOrderTest.batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterIntactWrites`. The one that ends in `AfterARestartOfTheCoordinator` is an expected failure.
+**Tests.** `SavedFileOrderTest.batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterIntactWrites`.
 
 ## `documents-*` held documents whose delete is intact
 
@@ -138,3 +143,19 @@ It also did nothing for a read error that ends later.
 only other keys. All readable bytes can be equal, so a node saves the same files in both. If it omits the document, the second history loses its last copy. Otherwise an import undoes the delete of the first.
 
 **Tests.** `SalvageTest.documentOfARemovedTableIsHiddenByAnIntactDelete`. `deletedDocumentsBetweenTwoDamagedBlocksAreHidden` and `deletedDocumentsOfABlockWhoseReadErrorEndsAreHidden` are expected failures.
+
+## A warning in the manual was the only protection
+
+**Problem.** The files had the format of `import`, so the obvious command undid acknowledged writes, and a record gave no way to tell its age.
+
+**Fix.** Each record names its arc, term, index and transaction. `import` refuses that member, as the importer of 0.3.1 refuses any unknown one, and knows earlier files by name.
+`saved compare` reads the present documents, and `saved apply` writes the lines that an operator has kept, each on the condition that its document is still the compared one.
+
+| Rejected | Reason |
+|---|---|
+| Import only where the document is absent | It brings deleted documents back. |
+| Drop the batches whose transaction the partition has finished | That takes the partition's last number at the moment of the override, which no state keeps, and files of two overrides could hide each other's records. |
+
+**Limit.** The number of a transaction in a coordinator's log is its index plus the arc's present offset, which is wrong for an entry from before an earlier accepted loss.
+
+**Tests.** `SavedFilesIT`, `SavedFileOrderTest`. The expected failure that applied the set `-batch` blindly after a restart of the coordinator now checks the origin of those records, since no command applies them blindly.

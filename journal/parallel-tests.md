@@ -21,6 +21,14 @@ machine has been timed. The unit job should be the longest there, since it lints
 
 Test JVMs have a heap limit of 4 GiB, because the default lets each take a quarter of the machine.
 
+## The unit tests of `verification`
+
+They took 12 minutes in four JVMs at a load average of 130, and four classes took 270 to 354 s each.
+
+- `SimulatedStoresTest` spent 280 s in one case, because `DocumentTable` rebuilt all damage marks for each put. It now changes only the adjacent ones.
+- `PlantedBugTest` became four classes, and `SeedSensitivityTest` three.
+- Seeds were not divided among classes, because rare paths are required of all seeds together. `SeedRunner` runs three at once, and consumes their results in seed order.
+
 ## What the full runs found
 
 Three complete runs on 32 cores failed before one passed, in 615 s. Each failure led to a change.

@@ -6,7 +6,7 @@ that CPU time, and 1.4 times PostgreSQL's pages per CPU-second. This entry measu
 
 ## Method
 
-The options are those of [`scripts/benchmark-production`](../docs/benchmark.md#the-production-profile): three replicas, TLS, 100 clients or PostgreSQL's best pools, 540,000 shoppers
+The options are those of [`scripts/benchmark-production`](../docs/internals/benchmark.md#the-production-profile): three replicas, TLS, 100 clients or PostgreSQL's best pools, 540,000 shoppers
 loaded with `--interleaved-load`, and 3,300 MiB for the three replicas with their page cache. A run has 90 s of warm-up and 300 s of measurement. PostgreSQL is 18.6 from
 conda-forge, as `scripts/peers` tunes it, after `CLUSTER`.
 
@@ -83,7 +83,7 @@ The generator's documents for this dataset sum to **6.47 GB** (6,174 MiB). The 5
 | PostgreSQL, with its WAL | 23,888 | 129% | | 611, with `CLUSTER` and new standbys | |
 
 From run 3 on, the shared disk had only 8 to 11 GiB free. The files other than tables then grew by 2.4 GiB for a587be5 and 10.3 GiB for 0.2.0, as the
-[ballast](../docs/disk-space.md) does below 16 GiB; we did not list them.
+[ballast](../docs/operating/disk-space.md) does below 16 GiB; we did not list them.
 
 ## What the runs show
 

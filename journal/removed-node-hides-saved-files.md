@@ -12,3 +12,5 @@ The command exited with 0 and named neither the files nor the nodes, whose logs 
 **Tests.** `ClusterScrubTest.reportOfSavedFilesNamesANodeWhoseRemovalHasCompleted`, `RemovedNodeIT`.
 
 **Cost.** A node that has left is named even if it saved nothing. A repeated command no longer knows it, so only its log names the files then.
+
+**A missed twin.** A node that was removed while it was down never logs that warning. Its start was refused with the advice to use an empty data directory. Both messages now come from `RemovalAdvice`.

@@ -15,3 +15,5 @@ The polls of a coordinating node, which copy a scan to another owner while the l
 **Open.** Without hedges, one slow coordinating node would delay reads until their timeout. A client cannot tell that node from one that is busy with a long scan, which would take a progress message.
 
 **Test.** `ExpensiveReadTest.concurrentShallowReadsOfASplitRootRepeatNoScans`, an expected failure.
+
+**Later.** [A work limit in keys](selections.md#a-work-limit-in-keys) made these scans short, and the test passes.

@@ -33,7 +33,7 @@ Then n3 is paused, n2 goes back to T, and n1 and n2 start. They serve old docume
 n1 has received nothing since its kill in either, n2 has the state of T in both, and n3 is silent in both. The second is a majority whose processes restarted on the same boot,
 which [must serve](../docs/guarantees.md). So the first serves too. Deleting the watermark of n2 is the only input that differs, and the manual asks for it.
 An independent tester checked this, and found two limits. A further running member does detect it. And a client that got those acknowledgements could, if its requests carried the versions that it has seen.
-They carry only an epoch, so P8 is broken while such a client is reachable. That needs state per arc in every client and a new protocol field, and was not built.
+They carry only an epoch, so P8 is broken while such a client is reachable. That needs state per arc in every client and a new protocol field, which [0.4.0 has](client-positions.md).
 
 **n3 does not repair it.** It proves the rollback of n2, which quarantines its stores. But n1 has entries of a later term by then, so n1 leads and rebuilds n2.
 n3 ignores the appends that contradict its committed entries, as it does those of a deposed leader. A fix may exist. These attempts ran in the simulator, with 60 writes before the restore,
@@ -46,6 +46,4 @@ and with and without 60 writes to the fork:
 | n3 stops, or saves its replica, at that contradiction. | Not built: with writes to the fork, the same check never fired. Equal terms can also [hide it](forked-histories.md#a-watermark-that-went-back-too). |
 | n1 quarantines its stores too. | All 60 return, and 58 writes to the fork leave the cluster. But n3 has no proof against n1. In a larger cluster, the peers of the restored node together hold every copy of other arcs. |
 
-A fix needs each arc to record which processes elected its leaders, and a way to discard one replica whose entries depend on a refused process. That changes stored formats and elections, and was too uncertain for this release.
-
-**Tests.** Expected failures in `RolledBackDisksTest`: `oneMachineSnapshotAndAnOwnerThatWasDownServeNoOldDocument` and `witnessOfOneMachineSnapshotRestoresTheAcknowledgedWrite`.
+0.4.0 saves the writes instead of restoring them; see [forked-replicas.md](forked-replicas.md). The stale read stays an expected failure: `RolledBackDisksTest.oneMachineSnapshotAndAnOwnerThatWasDownServeNoOldDocument`.

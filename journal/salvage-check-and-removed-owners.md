@@ -3,7 +3,7 @@
 The simulator found it (`--accept-loss`, seed 6270 at d4d38e0d): "a salvage of arc 4 continues without the copy of the stopped owner n3".
 
 **Cause.** The check was wrong. The operator had removed n3, and it had been down for 1.4 s. The seed had shrunk the demotion timeout from 10 s
-to 0.64 s. A salvage gives up a removed owner after that timeout, as [the manual](../docs/damage.md) says and
+to 0.64 s. A salvage gives up a removed owner after that timeout, as [the manual](../docs/operating/damage.md) says and
 `ArcSalvageTest.lossIsAcceptedWithoutARemovedOwnerThatStaysUnreachable` demands. `SavedDocumentsCheck` required every owner to run.
 
 **Fix.** The check exempts a stopped owner only if it is leaving and has sent no message for the demotion timeout. It measures that time from

@@ -33,3 +33,11 @@ Three nodes with `--memory 2g` and the load generator on one machine, 10,000 pag
 
 TLS added 12% to 29% of server CPU time. The machine was too busy to show a difference in latency: in the quietest pair the p99 was 13.8 ms
 without TLS and 6.8 ms with it.
+
+## Expiry of tokens, and the audit log
+
+- A node returns the permissions of an expired token to a gateway, which compares the time itself, since it caches permissions until the cluster state changes.
+  A gateway of 0.3.1 would drop the expiry time and cache the rest, so a node refuses to resolve such a token for it.
+- The audit log is local to each process, not replicated: it must record refusals while the cluster is unavailable, and a flood must cause no consensus traffic.
+- A gateway does not pass its caller to the nodes. They could not verify the claim, so any client could name another or suppress its record. The price is a second record on the leader.
+- An export has no request of its own. It is recognized by the form of its reads, which works for clients of 0.3.1 too. The same documents can be read by scans without a record.

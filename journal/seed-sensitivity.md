@@ -11,3 +11,11 @@
 | Restart one owner | 0 |
 | Restart all owners, with or without hung stores | 1 |
 | With hung stores, and all unsynced writes dropped | 19 |
+
+## A seed that demanded convergence beyond a documented limit
+
+`--accept-loss --seed 4000004` failed with "arc 2 lacks a voter". Its chunks looked alike, so the first guess was a snapshot cursor that did not advance. That was wrong: each transfer ended, after up to 2.9 s, and the next began.
+The seed draws `retainedLogBytes=201`, which indexes seven spilled entries, and about 135 were committed during one transfer. That is the known limit on writes during a move, and the salvage awaited convergence under load.
+
+A larger minimum budget would change every trace and remove most coverage of log compaction. Stopping the load in all seeds would no longer check convergence under load.
+So `TableLossIncident` stops it only after more than five transfers have exceeded the limit. The timeout and the conditions are unchanged.

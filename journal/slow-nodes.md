@@ -85,3 +85,16 @@ The log now keeps the keys of its last 32 compacted entries. We did not measure 
 
 A new client knew no log index of an arc, and sent 0. If that attempt went to a paused leader, the next leader could not tell its retry from one whose result had been evicted, and after 2 s the client reported `OUTCOME_UNKNOWN`.
 Waiting for the paused node until the timeout would help only if it wakes in time. Instead, a client without an index from the last 20 s first sends an attempt that no arc accepts, and any owner's refusal supplies one. It works with nodes of 0.2.0.
+
+## Noisy hosts
+
+On [240 nodes](fleet-with-checkouts.md), the logs have 2,258 slow periods in 16 minutes, and the median node had six. Under traffic that was 2.7 per second, and at about 22 leaderships each it accounts for the 60 transfers per second.
+The median period began at round trips of 28 ms against 12, or a disk of 41 ms against 15, and lasted 5.0 s. The window and the recovery take 4 s of that, so the disturbance itself lasted about a second, and was over before a transfer could help.
+
+| Option | Outcome |
+|---|---|
+| A ratio of 4 among noisy peers | Not built. It would also hide a lasting delay of 20 ms. |
+| Compare with the worst peers instead of the median | Not built. Two faults would hide each other. |
+| Among noisy peers, confirm for 3 s instead of 0.3 s | Chosen. That is longer than a burst stays in the window. Peers are noisy above round trips of 5 ms or a disk of 10 ms, which held at about nine in ten of the logged verdicts. |
+
+In `SlowNodeDetectorTest`, bursts of one second now give no verdict, and a lasting delay gives one within 4 s. The reaction among quiet peers is unchanged. By the logged durations, about half of the periods would not have begun; **that is an estimate, and no fleet has run with it.**

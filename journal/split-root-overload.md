@@ -23,8 +23,20 @@ A proposed write can no longer be refused, and the leader does not know how long
 
 **Fix.** A proposed write waits up to 1 s for the end of its transaction. If the same state machine then has no open transaction, no result for the write and no eviction past its
 low watermark, the attempt had no effect, and its refusals are definite again. A late write that was proposed before is refused even if the queue fits in one group.
-After a failover, a split or a longer transaction, the answer is still `OUTCOME_UNKNOWN`, which the client retries.
+After a crash of the leader, a split or a longer transaction, the answer is still `OUTCOME_UNKNOWN`, which the client retries.
 
 **Cost.** An attempt can last 1 s longer. After an outage, a late batch behind a failed condition gets `OVERLOADED` instead of a second proposal.
 
 **Tests.** `TransactionOverloadTest`, `ProposedBatchRefusalTest`.
+
+## With a change of the leader
+
+**Symptom.** The test with failed conditions began to fail, with 19 `OUTCOME_UNKNOWN`. The retry budget was suspected, wrongly: 0.3.1 fails it with 14 of the seeds 1 to 16, and seed 1 was one of the other two.
+
+**Cause.** The coordinator arc got another leader during the load. The former leader answered `OUTCOME_UNKNOWN` at once for each write of its open transaction, 60 with seed 1.
+No later refusal can settle such an attempt, so these calls retried until their timeout.
+
+**Fix.** The former leader waits, as a follower and within the same 1 s, until it has applied the end of that transaction. The proof that a write had no effect uses only applied state, so it holds on a follower too.
+The transaction is identified by its id, because a follower can apply its end and the next beginning together. Before, 13 of 16 seeds failed; now none of 32 does.
+
+**Limit.** A former leader that is cut off, or that has not applied its proposal yet, still answers `OUTCOME_UNKNOWN`.

@@ -8,3 +8,4 @@ Before the finalization of an upgrade from 0.2.0 it was 12 of 12, and 0.2.0 beha
 **Not fixed, and not attempted.** A longer pause would hold the root's writes for as long.
 
 **Test.** `DistantNodesReadTest.readsSucceedBetweenDistantNodes` is an expected failure, with 75 ms each way in the simulator.
+It had one seed, which began to pass in 0.4.0 although nothing had fixed the cause: six of the seeds 1 to 8 still fail one of their 40 reads. It now runs all eight.

@@ -57,7 +57,7 @@ We guessed that the deoptimizations cost most. Limits on uncommon traps and a lo
 
 ## After the changes for zones and split roots
 
-Commit e425909 has [moments-of-change.md](moments-of-change.md) and [split-root-leaders.md](split-root-leaders.md). Its three runs, at the same time on three clusters, are in [performance.md](../docs/performance.md#slow-nodes-and-changes).
+Commit e425909 has [moments-of-change.md](moments-of-change.md) and [split-root-leaders.md](split-root-leaders.md). Its three runs, at the same time on three clusters, are in [superseded-performance.md](superseded-performance.md#slow-nodes-and-changes).
 **They cannot show whether the targets hold**, because the hosts were far more contended than above: the floor had a p99 of 20 to 43 ms, and nearly every window missed with or without a fault.
 
 A run before them had only the first of those changes, ten generator machines, and a floor of 10 ms. It missed 36 of 59 windows, and no request failed. Shoppers' p99 over the floor, in ms:

@@ -31,5 +31,5 @@ The figure for E mostly shows a starved machine. Its first run, at a load averag
 p99 of 22.5 ms, but 11% of its scans were refused. The binding made an exclusive bound by decrementing the key's last
 character, which turns `0` into `/`.
 
-A later series, alone on 32 cores but on a contended host, is in [docs/performance.md](../docs/performance.md#other-figures). E then completed
+A later series, alone on 32 cores but on a contended host, is in [superseded-performance.md](superseded-performance.md#other-figures). E then completed
 22,400 operations/s without a refusal.

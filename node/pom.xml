@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.arcstore</groupId>
     <artifactId>arcstore-parent</artifactId>
-    <version>0.3.1</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>arcstore-node</artifactId>
@@ -30,6 +30,10 @@
       <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
@@ -43,6 +47,12 @@
       <groupId>io.arcstore</groupId>
       <artifactId>arcstore-model</artifactId>
       <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.openjdk.jcstress</groupId>
+      <artifactId>jcstress-core</artifactId>
+      <version>0.16</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

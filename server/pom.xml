@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.arcstore</groupId>
     <artifactId>arcstore-parent</artifactId>
-    <version>0.3.1</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>arcstore-server</artifactId>
@@ -23,7 +23,11 @@
     </dependency>
     <dependency>
       <groupId>io.arcstore</groupId>
-      <artifactId>arcstore-client</artifactId>
+      <artifactId>arcstore-archive</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.arcstore</groupId>
+      <artifactId>arcstore-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

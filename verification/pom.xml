@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.arcstore</groupId>
     <artifactId>arcstore-parent</artifactId>
-    <version>0.3.1</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>arcstore-verification</artifactId>
@@ -35,7 +35,7 @@
     </dependency>
     <dependency>
       <groupId>io.arcstore</groupId>
-      <artifactId>arcstore-client</artifactId>
+      <artifactId>arcstore-client-core</artifactId>
     </dependency>
     <dependency>
       <groupId>io.arcstore</groupId>
@@ -78,6 +78,11 @@
       <groupId>org.apache.commons</groupId>
       <artifactId>commons-compress</artifactId>
       <version>1.28.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

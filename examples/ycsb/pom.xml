@@ -6,7 +6,7 @@
   <parent>
     <groupId>io.arcstore.examples</groupId>
     <artifactId>examples</artifactId>
-    <version>0.3.1</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>ycsb</artifactId>

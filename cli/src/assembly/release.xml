@@ -29,8 +29,14 @@
       <includes>
         <include>README.md</include>
         <include>CHANGELOG.md</include>
+        <include>package.json</include>
+        <include>clients/typescript/*.json</include>
+        <include>clients/typescript/.npmrc</include>
+        <include>clients/typescript/src/**</include>
+        <include>clients/python/pyproject.toml</include>
+        <include>clients/python/src/arcstore/*</include>
         <include>deploy/*</include>
-        <include>docs/*</include>
+        <include>docs/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -1,6 +1,9 @@
 package io.arcstore.bench;
 
+import io.arcstore.bench.checkout.CheckoutCommand;
+import io.arcstore.bench.checkout.KeyedWritesCommand;
 import io.arcstore.bench.driver.ArcstoreDriver;
+import io.arcstore.bench.driver.ClientGroup;
 import io.arcstore.bench.driver.Driver;
 import io.arcstore.bench.driver.HttpPageReader;
 import io.arcstore.bench.driver.MongodbDriver;
@@ -8,10 +11,12 @@ import io.arcstore.bench.driver.MongodbDriver.ReadGuarantee;
 import io.arcstore.bench.driver.Peer;
 import io.arcstore.bench.driver.PostgresqlDriver;
 import io.arcstore.bench.driver.ProcessCpu;
+import io.arcstore.bench.fleet.BreakdownCommand;
 import io.arcstore.bench.fleet.EchoCommand;
 import io.arcstore.bench.fleet.EpochsCommand;
 import io.arcstore.bench.fleet.FloorCommand;
 import io.arcstore.bench.fleet.MergeCommand;
+import io.arcstore.bench.fleet.SampleCommand;
 import io.arcstore.bench.fleet.WatchCommand;
 import io.arcstore.bench.heavy.HeavyUsersCommand;
 import io.arcstore.bench.operations.OperationsCommand;
@@ -26,8 +31,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,11 +52,15 @@ import tools.jackson.core.JacksonException;
         subcommands = {
             OperationsCommand.class,
             HeavyUsersCommand.class,
+            CheckoutCommand.class,
+            KeyedWritesCommand.class,
             MergeCommand.class,
             WatchCommand.class,
             EpochsCommand.class,
             EchoCommand.class,
-            FloorCommand.class
+            FloorCommand.class,
+            SampleCommand.class,
+            BreakdownCommand.class
         },
         description = "Run the marketplace workload in open loop and check every answer.")
 public final class BenchCommand implements Callable<Integer> {
@@ -86,7 +95,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--clients",
             paramLabel = "N",
-            description = "Independent Arcstore clients, each with its own connections. They divide --io-threads.")
+            description = "Independent Arcstore clients, each with its own connections. They share the --io-threads.")
     private int clientCount = 1;
 
     @Option(
@@ -95,6 +104,12 @@ public final class BenchCommand implements Callable<Integer> {
             description =
                     "Read pages through the gateway of a local cluster on up to N connections, and report its CPU time instead of the nodes'.")
     private int httpConnectionCount;
+
+    @Option(
+            names = "--http-nodes",
+            description =
+                    "With --http-connections: read from the nodes, on up to N connections each, and report their CPU time.")
+    private boolean usesNodeHttp;
 
     @Option(names = "--read-connections", paramLabel = "N", description = "For PostgreSQL: the pool for reads.")
     private int readConnectionCount = 24;
@@ -123,6 +138,9 @@ public final class BenchCommand implements Callable<Integer> {
             BenchSettings.requireRange("--io-threads", ioThreadCount, 1, 256);
             BenchSettings.requireRange("--clients", clientCount, 1, 1000);
             BenchSettings.requireRange("--http-connections", httpConnectionCount, 0, 10_000);
+            if (usesNodeHttp && httpConnectionCount == 0) {
+                throw new IllegalArgumentException("--http-nodes needs --http-connections");
+            }
             if (httpConnectionCount > 0
                     && (peerDirectory != null || cluster.findDirectory().isEmpty())) {
                 throw new IllegalArgumentException("--http-connections cannot be combined with --peer or --seeds");
@@ -136,8 +154,10 @@ public final class BenchCommand implements Callable<Integer> {
         } catch (IllegalArgumentException invalid) {
             throw new ParameterException(commandLine, invalid.getMessage(), invalid);
         }
-        try (Driver driver =
-                peerDirectory == null ? openArcstore() : openPeer(Peer.readFrom(peerDirectory), guarantee)) {
+        try (ClientGroup clients = peerDirectory == null ? connectClients() : null;
+                Driver driver = clients == null
+                        ? openPeer(Peer.readFrom(Objects.requireNonNull(peerDirectory)), guarantee)
+                        : openArcstore(clients.getClients())) {
             if (giantSeller.orderCount > 0 && driver instanceof ArcstoreDriver arcstore) {
                 GiantSellerReport report = new GiantSellerScenario(
                                 arcstore, settings, giantSeller, commandLine.getErr())
@@ -162,21 +182,34 @@ public final class BenchCommand implements Callable<Integer> {
         return wrongAnswerCount == 0 ? 0 : 1;
     }
 
-    private Driver openArcstore() throws IOException {
-        ClientOptions options = cluster.toClientOptions()
-                .withIoThreadCount(Math.ceilDiv(ioThreadCount, clientCount))
-                .withMaxInFlightRequests(2 * Trial.MAX_IN_FLIGHT_COUNT);
-        List<ArcstoreClient> clients = Stream.generate(() -> ArcstoreClient.connect(options))
-                .limit(clientCount)
-                .toList();
+    private ClientGroup connectClients() throws IOException {
+        ClientOptions options = cluster.toClientOptions().withMaxInFlightRequests(2 * Trial.MAX_IN_FLIGHT_COUNT);
+        return ClientGroup.connect(options, clientCount, ioThreadCount);
+    }
+
+    private Driver openArcstore(List<ArcstoreClient> clients) throws IOException {
         if (httpConnectionCount > 0) {
             ClusterFile local = ClusterFile.load(cluster.findDirectory().orElseThrow());
+            ClientOptions options = cluster.toClientOptions();
+            HttpPageReader.Target gateway =
+                    new HttpPageReader.Target(URI.create(local.gateway()).getAuthority(), null);
             return new ArcstoreDriver(
                     clients,
                     new HttpPageReader(
-                            URI.create(local.gateway()), options.token(), httpConnectionCount, ioThreadCount),
+                            usesNodeHttp
+                                    ? HttpPageReader.createNodeRouter(
+                                            clients.getFirst().fetchTopology())
+                                    : _ -> gateway,
+                            options.token(),
+                            usesNodeHttp ? options.caFile() : null,
+                            httpConnectionCount,
+                            clientCount,
+                            ioThreadCount),
                     settings.getDataset(),
-                    () -> ProcessCpu.getCpuNanos(ProcessHandle.of(local.gatewayPid()).stream()));
+                    () -> ProcessCpu.getCpuNanos(
+                            usesNodeHttp
+                                    ? new LocalNodes(cluster.findDirectory().orElseThrow()).findProcesses()
+                                    : ProcessHandle.of(local.gatewayPid()).stream()));
         }
         // The operating system also reports the CPU time of a paused node, and reading it costs the nodes nothing.
         // If every shard asked every node for its status, the bursts of answers would dominate the percentiles.

@@ -22,6 +22,7 @@ public final class BenchSettings {
 
     static final int MAX_RATE = 10_000_000;
 
+    private static final int MAX_TOP_SELLER_RATE = 50_000;
     private static final int MAX_SECONDS = 86_400;
 
     @Option(
@@ -48,7 +49,7 @@ public final class BenchSettings {
     @Option(names = "--schedule-seed", paramLabel = "S", description = "Replaces --seed for the request schedule.")
     private @Nullable Long scheduleSeed;
 
-    @Option(names = "--mix", paramLabel = "MIX", description = "marketplace, read-only or write-only.")
+    @Option(names = "--mix", paramLabel = "MIX", description = "marketplace, transactions, read-only or write-only.")
     private String mix = "marketplace";
 
     @Option(
@@ -56,6 +57,13 @@ public final class BenchSettings {
             paramLabel = "FRACTION",
             description = "The top seller's share of writes and of seller pages.")
     double topSellerShare = 0.3;
+
+    @Option(
+            names = "--top-seller-rate",
+            paramLabel = "R",
+            description =
+                    "Instead of a share, give the top seller R orders per second and their share of pages, beside --rate.")
+    int topSellerRate;
 
     @Option(names = "--top-seller-orders", paramLabel = "N", description = "Preloaded orders of the top seller.")
     int topSellerOrderCount = 1000;
@@ -121,7 +129,15 @@ public final class BenchSettings {
         if (findsMaxRate && getShard().count() > 1) {
             throw new IllegalArgumentException("--find-max-rate cannot be combined with --shard " + shard);
         }
-        getMix();
+        requireRange("--top-seller-rate", topSellerRate, 0, MAX_TOP_SELLER_RATE);
+        if (topSellerRate > 0 && getMix() == Mix.READ_ONLY) {
+            throw new IllegalArgumentException("--top-seller-rate cannot be combined with --mix read-only");
+        }
+        if (getMix() == Mix.TRANSACTIONS
+                && getDataset().getSellerCount() <= getShard().count()) {
+            throw new IllegalArgumentException("--mix transactions with --shard " + shard + " needs more than "
+                    + getShard().count() + " sellers; raise --shoppers");
+        }
         getDataset();
         getVerification();
         var _ = sampleDiskReads();

@@ -56,8 +56,15 @@ public final class Benchmark {
         } else {
             loader.loadDataset();
         }
+        Checkouts checkouts = marketplace.checkouts();
+        if (checkouts != null) {
+            checkouts.loadStock(runner);
+        }
         Measurement measurement = settings.findsMaxRate ? findMaxRate() : runTrial(settings.rate);
         long verifiedRootCount = new FinalPass(marketplace, runner).verifyRoots(selectRootsToVerify());
+        if (checkouts != null) {
+            checkouts.verifyStock(runner);
+        }
         int maxRate = isWithinBudget(measurement) ? measurement.rate() : 0;
         return new Report(
                 Report.FORMAT_VERSION,

@@ -4,9 +4,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,10 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The closed loop of the load and of the final pass: bounded concurrency, retries and progress lines. */
 record BulkRunner(PrintWriter progress) {
-    private static final int MAX_IN_FLIGHT_COUNT = 256;
+    static final int MAX_IN_FLIGHT_COUNT = 256;
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
-    private static final Executor RETRY_DELAY = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
 
     /**
      * Runs {@code task} for all {@code items} and returns their count.
@@ -56,18 +52,8 @@ record BulkRunner(PrintWriter progress) {
         return itemCount;
     }
 
-    /** Repeats the idempotent {@code call} until it succeeds or {@link #RETRY_TIMEOUT} has passed. */
+    /** Repeats the idempotent {@code call} until it succeeds or {@link CallRetrier#TIMEOUT} has passed. */
     static <T> CompletableFuture<T> retryCall(Supplier<CompletableFuture<T>> call) {
-        return retryUntil(call, System.nanoTime() + RETRY_TIMEOUT.toNanos());
-    }
-
-    private static <T> CompletableFuture<T> retryUntil(Supplier<CompletableFuture<T>> call, long deadlineNanos) {
-        return call.get()
-                .orTimeout(RETRY_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                .exceptionallyComposeAsync(
-                        failure -> System.nanoTime() - deadlineNanos > 0
-                                ? CompletableFuture.failedFuture(failure)
-                                : retryUntil(call, deadlineNanos),
-                        RETRY_DELAY);
+        return new CallRetrier(System::nanoTime).retryCall(call);
     }
 }

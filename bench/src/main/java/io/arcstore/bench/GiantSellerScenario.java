@@ -44,6 +44,9 @@ final class GiantSellerScenario {
 
     GiantSellerScenario(
             ArcstoreDriver driver, BenchSettings settings, GiantSellerSettings growth, PrintWriter progress) {
+        if (settings.getMix() == Mix.TRANSACTIONS || settings.topSellerRate > 0) {
+            throw new BenchException("--giant-seller cannot be combined with --mix transactions or --top-seller-rate");
+        }
         this.client = driver.getClient();
         this.settings = settings;
         this.growth = growth;

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Writes the preloaded contents of a shard. It deletes nothing, and repeating it is harmless. */
-record Loader(Marketplace marketplace, Shard shard, BulkRunner runner) {
+record Loader(Marketplace marketplace, Shard shard, BulkRunner runner, CallRetrier retrier) {
     private static final int MAX_BATCH_ORDER_COUNT = 100;
 
     /** The interleaved load passes over all roots this many times. */
@@ -25,8 +25,15 @@ record Loader(Marketplace marketplace, Shard shard, BulkRunner runner) {
     private static final int ROOTS_PER_GROUP = 128;
     private static final int MAX_GROUPS_IN_FLIGHT = 16;
 
+    /** In a closed loop, all batches in flight end up at the slowest owners, which must answer them before they time out. */
+    private static final int MAX_BATCHES_OF_ALL_SHARDS = 4096;
+
     /** The orders from revision {@code firstRevision} on; the first batch of a root also has its other documents. */
     private record Batch(Root root, int firstRevision) {}
+
+    Loader(Marketplace marketplace, Shard shard, BulkRunner runner) {
+        this(marketplace, shard, runner, new CallRetrier(System::nanoTime));
+    }
 
     /** Loads the shoppers, the sellers, and last the remaining orders of the top seller. */
     void loadDataset() throws InterruptedException {
@@ -34,6 +41,7 @@ record Loader(Marketplace marketplace, Shard shard, BulkRunner runner) {
         runner.runAll(
                 "loaded batches",
                 Stream.concat(roots, streamTopSellerBatches().skip(1)).iterator(),
+                Math.clamp(MAX_BATCHES_OF_ALL_SHARDS / shard.count(), 1, BulkRunner.MAX_IN_FLIGHT_COUNT),
                 this::loadBatch);
     }
 
@@ -47,7 +55,7 @@ record Loader(Marketplace marketplace, Shard shard, BulkRunner runner) {
                     "loaded groups in round " + round + " of " + ROUND_COUNT,
                     iterateRound(round),
                     MAX_GROUPS_IN_FLIGHT,
-                    group -> BulkRunner.retryCall(() -> marketplace.driver().putAll(group)));
+                    group -> retrier.retryCall(() -> marketplace.driver().putAll(group)));
         }
         runner.runAll("loaded batches", streamTopSellerBatches().iterator(), this::loadBatch);
     }
@@ -120,7 +128,7 @@ record Loader(Marketplace marketplace, Shard shard, BulkRunner runner) {
         if (batch.firstRevision == 1) {
             documents.addAll(createAccount(root));
         }
-        return BulkRunner.retryCall(() -> marketplace.driver().putAll(root, documents));
+        return retrier.retryCall(() -> marketplace.driver().putAll(root, documents));
     }
 
     private List<Document> createOrders(Root root, int firstRevision, int lastRevision) {

@@ -7,9 +7,11 @@ import io.arcstore.bench.check.Outcome;
 import io.arcstore.bench.driver.Change;
 import io.arcstore.bench.driver.Document;
 import io.arcstore.bench.driver.Driver;
+import io.arcstore.bench.driver.TransactionDriver;
 import io.arcstore.bench.workload.Dataset;
 import io.arcstore.bench.workload.Documents;
 import io.arcstore.bench.workload.Keys;
+import io.arcstore.bench.workload.Mix;
 import io.arcstore.bench.workload.Request;
 import io.arcstore.bench.workload.Root;
 import java.io.PrintWriter;
@@ -18,7 +20,13 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests through a driver, and tells the checker of each write before it is sent and after it completes. */
-record Marketplace(Dataset dataset, Documents documents, Checker checker, Driver driver, Problems problems) {
+record Marketplace(
+        Dataset dataset,
+        Documents documents,
+        Checker checker,
+        Driver driver,
+        Problems problems,
+        @Nullable Checkouts checkouts) {
     /**
      * A request in flight.
      *
@@ -35,16 +43,29 @@ record Marketplace(Dataset dataset, Documents documents, Checker checker, Driver
         // A run lasts at least one second, so the next run has a higher id.
         long runId = Instant.now().getEpochSecond();
         var checker = new Checker(dataset, documents, settings.getShard(), runId, !settings.skipsLoad);
-        return new Marketplace(dataset, documents, checker, driver, new Problems(progress));
+        var plain = new Marketplace(dataset, documents, checker, driver, new Problems(progress), null);
+        if (settings.getMix() != Mix.TRANSACTIONS) {
+            return plain;
+        }
+        if (!(driver instanceof TransactionDriver transactions)) {
+            throw new BenchException("--mix transactions cannot measure " + driver.getName());
+        }
+        return new Marketplace(
+                dataset,
+                documents,
+                checker,
+                driver,
+                plain.problems(),
+                new Checkouts(plain, transactions, settings.getShard()));
     }
 
     Call send(Request request) {
         Root root = request.root();
         return switch (request.action()) {
             case READ_PAGE -> readPage(root);
-            case PLACE_ORDER -> new Call(Operation.forOrder(root), placeOrder(root, false));
+            case PLACE_ORDER -> new Call(Operation.forOrder(root), placeOrder(request, false));
             case PATCH_PROFILE -> patchProfile(root);
-            case UPDATE_CART -> updateCart(root);
+            case UPDATE_CART -> updateCart(request);
         };
     }
 
@@ -64,10 +85,18 @@ record Marketplace(Dataset dataset, Documents documents, Checker checker, Driver
         return new Document(key, documents.createDocument(root, key, revision));
     }
 
-    private CompletableFuture<Integer> placeOrder(Root root, boolean isCheckout) {
+    private CompletableFuture<Integer> placeOrder(Request request, boolean deletesCart) {
+        Root root = request.root();
+        Root counterpart = request.counterpart();
+        if (checkouts != null && counterpart != null) {
+            Root shopper = root.isSeller() ? counterpart : root;
+            return checkouts
+                    .sendCheckout(shopper, root.isSeller() ? root : counterpart, deletesCart)
+                    .thenApply(_ -> 0);
+        }
         int sequence = checker.beginOrder(root);
         Document order = createOrder(root, checker.getRevision(sequence));
-        CompletableFuture<?> write = isCheckout
+        CompletableFuture<?> write = deletesCart
                 ? driver.checkOut(root, order)
                 : driver.write(root, new Change(Change.Kind.INSERT, order.key(), order.json()));
         return write.whenComplete((_, failure) -> checker.completeOrder(root, sequence, getOutcome(failure)))
@@ -81,7 +110,8 @@ record Marketplace(Dataset dataset, Documents documents, Checker checker, Driver
         return new Call(Operation.PROFILE_PATCH, recordOutcome(root, Keys.PROFILE, write, result));
     }
 
-    private Call updateCart(Root root) {
+    private Call updateCart(Request request) {
+        Root root = request.root();
         RegisterWrite write = checker.beginRegisterWrite(root, Keys.CART);
         Operation operation;
         CompletableFuture<?> result;
@@ -94,7 +124,7 @@ record Marketplace(Dataset dataset, Documents documents, Checker checker, Driver
             result = driver.write(root, new Change(Change.Kind.DELETE, Keys.CART, new byte[0]));
         } else {
             operation = Operation.CHECKOUT;
-            result = placeOrder(root, true);
+            result = placeOrder(request, true);
         }
         return new Call(operation, recordOutcome(root, Keys.CART, write, result));
     }
@@ -105,7 +135,7 @@ record Marketplace(Dataset dataset, Documents documents, Checker checker, Driver
                 .thenApply(_ -> 0);
     }
 
-    private Outcome getOutcome(@Nullable Throwable failure) {
+    Outcome getOutcome(@Nullable Throwable failure) {
         if (failure == null) {
             return Outcome.ACKNOWLEDGED;
         }

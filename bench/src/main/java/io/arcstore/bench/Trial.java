@@ -66,7 +66,14 @@ final class Trial {
         var streams = new ArrayList<Traffic>();
         for (int index = 0; index < threadCount; index++) {
             streams.add(new Traffic(
-                    marketplace.dataset(), mix, settings.topSellerShare, (double) rate / threadCount, random.split()));
+                    marketplace.dataset(),
+                    mix,
+                    settings.topSellerRate > 0 ? 0 : settings.topSellerShare,
+                    (double) rate / threadCount,
+                    random.split()));
+        }
+        if (settings.topSellerRate > 0) {
+            streams.add(Traffic.ofTopSeller(marketplace.dataset(), mix, settings.topSellerRate, random.split()));
         }
         progress.printf("rate %,d: warming up for %d s%n", rate, settings.warmupSeconds);
         long startNanos = System.nanoTime() + SECONDS.toNanos(settings.warmupSeconds);
@@ -143,7 +150,7 @@ final class Trial {
                 for (long waitNanos; (waitNanos = scheduledNanos - System.nanoTime()) > 0; ) {
                     LockSupport.parkNanos(waitNanos);
                 }
-                sendRequest(request, offsetNanos, scheduledNanos);
+                sendRequest(request.confineToShard(shard, marketplace.dataset()), offsetNanos, scheduledNanos);
             }
         }
     }

@@ -1,6 +1,7 @@
 package io.arcstore.cli;
 
 import io.arcstore.cli.admin.FinalizeUpgradeCommand;
+import io.arcstore.cli.admin.RebuildCommand;
 import io.arcstore.cli.admin.RecoverCommand;
 import io.arcstore.cli.admin.ScrubCommand;
 import io.arcstore.cli.admin.SettingsCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
             SettingsCommand.class,
             FinalizeUpgradeCommand.class,
             ScrubCommand.class,
+            RebuildCommand.class,
             RecoverCommand.class
         })
 public final class ClusterCommand {}

@@ -1,25 +1,37 @@
 package io.arcstore.cli;
 
 import io.arcstore.bench.BenchCommand;
+import io.arcstore.cli.admin.ArchiveCommand;
 import io.arcstore.cli.admin.CertificatesCommand;
 import io.arcstore.cli.admin.DrainCommand;
+import io.arcstore.cli.admin.FeedCommand;
+import io.arcstore.cli.admin.IndexCommand;
+import io.arcstore.cli.admin.MaintenanceCommand;
 import io.arcstore.cli.admin.ResumeCommand;
 import io.arcstore.cli.admin.SplitCommand;
 import io.arcstore.cli.admin.TokenCommand;
 import io.arcstore.cli.cluster.DemoCommand;
+import io.arcstore.cli.cluster.DevCommand;
 import io.arcstore.cli.console.Failures;
 import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.cli.data.BackupCommand;
+import io.arcstore.cli.data.BatchCommand;
 import io.arcstore.cli.data.DeleteCommand;
 import io.arcstore.cli.data.ExportCommand;
 import io.arcstore.cli.data.GetCommand;
+import io.arcstore.cli.data.GetManyCommand;
 import io.arcstore.cli.data.ImportCommand;
+import io.arcstore.cli.data.IncrementCommand;
 import io.arcstore.cli.data.LocateCommand;
 import io.arcstore.cli.data.PatchCommand;
 import io.arcstore.cli.data.PutCommand;
+import io.arcstore.cli.data.QueryCommand;
 import io.arcstore.cli.data.ReadCommand;
 import io.arcstore.cli.data.RestoreCommand;
+import io.arcstore.cli.data.SavedCommand;
+import io.arcstore.cli.data.ScanCommand;
 import io.arcstore.cli.data.StatusCommand;
+import io.arcstore.cli.data.TransactionCommand;
 import io.arcstore.cli.gateway.GatewayCommand;
 import java.io.PrintWriter;
 import java.security.Security;
@@ -40,23 +52,35 @@ public final class Main {
     /** The top-level commands, in the order of the help text. */
     private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
+            DevCommand.class,
             ClusterCommand.class,
             PutCommand.class,
             GetCommand.class,
+            GetManyCommand.class,
             PatchCommand.class,
+            IncrementCommand.class,
+            BatchCommand.class,
+            TransactionCommand.class,
             DeleteCommand.class,
             ReadCommand.class,
+            ScanCommand.class,
+            QueryCommand.class,
             ImportCommand.class,
             ExportCommand.class,
+            IndexCommand.class,
+            FeedCommand.class,
             StatusCommand.class,
             LocateCommand.class,
             NodeCommand.class,
             GatewayCommand.class,
+            MaintenanceCommand.class,
             DrainCommand.class,
             ResumeCommand.class,
             SplitCommand.class,
+            ArchiveCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            SavedCommand.class,
             TokenCommand.class,
             CertificatesCommand.class,
             BenchCommand.class);

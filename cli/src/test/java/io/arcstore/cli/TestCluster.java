@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.cli.cluster.Polling;
 import io.arcstore.cli.cluster.Processes;
+import io.arcstore.cli.cluster.TargetRelease;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.storage.log.SharedMemoryFile;
@@ -27,7 +28,12 @@ public final class TestCluster implements AutoCloseable {
     public static final Path LAUNCHER = Path.of(System.getProperty("arcstore.launcher"));
 
     private static final Pattern UUID_PATTERN = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+    private static final Map<String, String> UNFINISHED_FEATURES =
+            Map.of(TargetRelease.UNFINISHED_FEATURES_VARIABLE, "true");
     private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(2);
+
+    /** A node that answers later would be missing from the counters that a test compares. */
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(20);
 
     private final Path directory;
     private final PortRange ports;
@@ -42,8 +48,24 @@ public final class TestCluster implements AutoCloseable {
         return startOnPorts(directory, PortRange.reserve(), nodeCount, options);
     }
 
+    /** Like {@link #start}, with the unfinished features enabled. */
+    public static TestCluster startWithUnfinishedFeatures(Path directory, int nodeCount, String... options)
+            throws IOException {
+        return startOnPorts(LAUNCHER, UNFINISHED_FEATURES, directory, PortRange.reserve(), nodeCount, options);
+    }
+
+    /** Like {@link #start}, with further environment variables for the processes. */
+    public static TestCluster startWithEnvironment(Map<String, String> environment, Path directory, int nodeCount)
+            throws IOException {
+        return startOnPorts(LAUNCHER, environment, directory, PortRange.reserve(), nodeCount);
+    }
+
     /** Starts the stopped cluster in {@code directory}, on the ports that it was created with, as after a reboot. */
     public static TestCluster startExisting(Path directory) throws IOException {
+        return startExisting(LAUNCHER, directory);
+    }
+
+    public static TestCluster startExisting(Path launcher, Path directory) throws IOException {
         ClusterFile file = ClusterFile.load(directory);
         PortRange ports = PortRange.reserveWhenFree(URI.create(file.gateway()).getPort());
         for (String clusterId : findUuids(directory)) {
@@ -51,7 +73,7 @@ public final class TestCluster implements AutoCloseable {
                 Files.deleteIfExists(getWatermarkFile(clusterId, node.id()));
             }
         }
-        return startOnPorts(directory, ports, file.nodes().size());
+        return startOnPorts(launcher, Map.of(), directory, ports, file.nodes().size());
     }
 
     /** The id of a stopped cluster is among them. */
@@ -70,11 +92,17 @@ public final class TestCluster implements AutoCloseable {
 
     private static TestCluster startOnPorts(Path directory, PortRange ports, int nodeCount, String... options)
             throws IOException {
-        return startOnPorts(LAUNCHER, directory, ports, nodeCount, options);
+        return startOnPorts(LAUNCHER, Map.of(), directory, ports, nodeCount, options);
     }
 
     private static TestCluster startOnPorts(
-            Path launcher, Path directory, PortRange ports, int nodeCount, String... options) throws IOException {
+            Path launcher,
+            Map<String, String> environment,
+            Path directory,
+            PortRange ports,
+            int nodeCount,
+            String... options)
+            throws IOException {
         TestCluster cluster = new TestCluster(directory, ports);
         List<String> arguments = new ArrayList<>(
                 List.of("cluster", "start", "--nodes=" + nodeCount, "--base-port=" + cluster.ports.getPort(0)));
@@ -82,7 +110,9 @@ public final class TestCluster implements AutoCloseable {
         if (arguments.stream().noneMatch(argument -> argument.startsWith("--memory"))) {
             arguments.add("--memory=768m");
         }
-        CommandResult result = CommandResult.run(cluster.createBuilder(launcher, arguments.toArray(String[]::new)));
+        ProcessBuilder builder = cluster.createBuilder(launcher, arguments.toArray(String[]::new));
+        builder.environment().putAll(environment);
+        CommandResult result = CommandResult.run(builder);
         if (result.exitCode() != 0) {
             cluster.close();
         }
@@ -92,7 +122,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Creates a cluster whose nodes and gateway run the release of {@code launcher}. */
     public static TestCluster startWithLauncher(Path launcher, Path directory, int nodeCount) throws IOException {
-        return startOnPorts(launcher, directory, PortRange.reserve(), nodeCount);
+        return startOnPorts(launcher, Map.of(), directory, PortRange.reserve(), nodeCount);
     }
 
     /** Returns the file in /dev/shm that a reboot would delete. */
@@ -103,6 +133,16 @@ public final class TestCluster implements AutoCloseable {
     /** Fails unless {@code condition} becomes true within two minutes. */
     public static void waitUntil(String description, BooleanSupplier condition) {
         assertThat(Polling.waitUntil(WAIT_TIMEOUT, condition)).as(description).isTrue();
+    }
+
+    /** Returns the leader of the first arc of {@code coordinate}, after any election that is in progress. */
+    public static String waitForLeader(ArcstoreClient client, String coordinate) {
+        List<String> leaderIds = new ArrayList<>();
+        waitUntil(coordinate + " has a leader", () -> {
+            String leaderId = client.locate(coordinate).arcs().getFirst().leader();
+            return leaderId != null && leaderIds.add(leaderId);
+        });
+        return leaderIds.getFirst();
     }
 
     /** Runs {@code arcstore} with the {@code --directory} of this cluster after {@code arguments}. */
@@ -116,6 +156,13 @@ public final class TestCluster implements AutoCloseable {
         builder.command().set(0, launcher.toString());
         builder.command().add("--directory=" + directory);
         return builder;
+    }
+
+    /** Runs {@code cluster finalize-upgrade} so that it also enables the unfinished features. */
+    public void enableUnfinishedFeatures() {
+        ProcessBuilder builder = createBuilder(LAUNCHER, "cluster", "finalize-upgrade");
+        builder.environment().putAll(UNFINISHED_FEATURES);
+        CommandResult.run(builder).requireSuccess();
     }
 
     /** Restarts each node on {@code launcher}, by the documented rolling restart. */
@@ -137,7 +184,8 @@ public final class TestCluster implements AutoCloseable {
         ClusterFile file = getFile();
         return ArcstoreClient.connect(file.toClientOptions(directory, file.token())
                 .withReadTimeout(Duration.ofSeconds(60))
-                .withWriteTimeout(Duration.ofSeconds(60)));
+                .withWriteTimeout(Duration.ofSeconds(60))
+                .withStatusTimeout(STATUS_TIMEOUT));
     }
 
     public Path getDirectory() {
@@ -162,11 +210,21 @@ public final class TestCluster implements AutoCloseable {
 
     /** Sends a signal such as STOP or CONT. After KILL and TERM, waits until the process has exited. */
     public void signalNode(String nodeId, String signal) throws IOException {
-        ProcessHandle process = ProcessHandle.of(getNode(nodeId).pid()).orElseThrow();
-        Process kill = new ProcessBuilder("bash", "-c", "kill -" + signal + " " + process.pid()).start();
+        signalNodes(List.of(nodeId), signal);
+    }
+
+    /** Like {@link #signalNode}, with one command for all of {@code nodeIds}. */
+    public void signalNodes(List<String> nodeIds, String signal) throws IOException {
+        List<ProcessHandle> processes = new ArrayList<>();
+        StringBuilder command = new StringBuilder("kill -" + signal);
+        for (String nodeId : nodeIds) {
+            processes.add(ProcessHandle.of(getNode(nodeId).pid()).orElseThrow());
+            command.append(' ').append(processes.getLast().pid());
+        }
+        Process kill = new ProcessBuilder("bash", "-c", command.toString()).start();
         assertThat(kill.onExit().join().exitValue()).isZero();
         if (signal.equals("KILL") || signal.equals("TERM")) {
-            waitUntil("node " + nodeId + " exits", () -> Processes.hasExited(process));
+            waitUntil("the nodes " + nodeIds + " exit", () -> processes.stream().allMatch(Processes::hasExited));
         }
     }
 

@@ -2,7 +2,11 @@ package io.arcstore.client;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,13 +30,19 @@ public final class Addresses {
     }
 
     /** Parses {@code address} and resolves its host, which blocks. */
-    @SuppressWarnings("AddressSelection")
     public static InetSocketAddress resolveAddress(String address) {
+        return resolveAllAddresses(address).get(0);
+    }
+
+    /** Like {@link #resolveAddress}, but returns every address of the host, of which there is at least one. */
+    static List<InetSocketAddress> resolveAllAddresses(String address) {
         InetSocketAddress parsed = Addresses.parseAddress(address);
-        InetSocketAddress resolved = new InetSocketAddress(parsed.getHostString(), parsed.getPort());
-        if (resolved.isUnresolved()) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(parsed.getHostString()))
+                    .map(host -> new InetSocketAddress(host, parsed.getPort()))
+                    .toList();
+        } catch (UnknownHostException unknown) {
             throw new ArcstoreException(ErrorCode.UNAVAILABLE, "unknown host " + parsed.getHostString());
         }
-        return resolved;
     }
 }

@@ -3,19 +3,31 @@ package io.arcstore.client;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.IndexDefinition;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.ChangeRequest;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.FeedPage;
+import io.arcstore.protocol.IndexStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.write.WriteResult;
 import io.arcstore.routing.CapturedArc;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.ExportPage;
+import io.arcstore.routing.IndexQuery;
 import io.arcstore.routing.Operation;
 import io.arcstore.routing.Page;
+import io.arcstore.routing.QueryPage;
+import io.arcstore.routing.ScanPage;
+import io.arcstore.routing.ScanQuery;
 import io.arcstore.routing.Subring;
+import io.arcstore.routing.SubringResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -28,8 +40,10 @@ import org.jspecify.annotations.Nullable;
  * future with it. A failed write has not been and never will be applied, unless the code is {@link
  * ErrorCode#OUTCOME_UNKNOWN}. A write returns the version of every document that it stored.
  *
- * <p>Futures complete on an I/O thread, so their dependent actions must not block. A blocking method that is called on
- * an I/O thread throws {@link IllegalStateException}.
+ * <p>Futures complete on an I/O thread, so their dependent actions must not block. There, a blocking method throws {@link
+ * IllegalStateException}, and so does waiting for a future of a client.
+ *
+ * <p>An interrupt ends a blocking method with UNAVAILABLE, or with OUTCOME_UNKNOWN during a write. The thread stays interrupted.
  */
 public interface ArcstoreClient extends AutoCloseable {
     /** Creates a client and fetches the topology. Throws UNAVAILABLE or UNAUTHENTICATED if no seed supplies it. */
@@ -46,14 +60,33 @@ public interface ArcstoreClient extends AutoCloseable {
 
     /** Creates a client that contacts no node before its first call, so the cluster need not exist yet. */
     static ArcstoreClient open(ClientOptions options) {
-        return new NettyClient(options, () -> IoThreads.create(options.ioThreadCount()));
+        return new NettyClient(
+                options, () -> IoThreads.create(options.ioThreadCount()), null, /* isBulkWriter= */ false);
     }
 
     /** Reads one linearizable snapshot of {@code subrings}, which must lie in one root. */
     CompletableFuture<Page> readAsync(String coordinate, List<Subring> subrings);
 
+    /** Gets up to 1,000 documents of any roots, in order, with at most 16 MiB. Each is linearizable, but together they are no snapshot. */
+    CompletableFuture<List<Optional<Document>>> getManyAsync(List<String> coordinates);
+
+    /**
+     * Reads the page of {@code query} at its cursor. A scan is not a snapshot: it yields each document that matches throughout
+     * exactly once, also across splits and moves.
+     */
+    CompletableFuture<ScanPage> scanPageAsync(ScanQuery query);
+
+    /** Reads the page of {@code query} at its cursor. It has every write that was acknowledged before the call; within a root it is one snapshot. */
+    CompletableFuture<QueryPage> queryPageAsync(IndexQuery query);
+
     /** Applies {@code operations}, which must lie in one root, atomically and in order. */
     CompletableFuture<Long> batchAsync(List<Operation> operations);
+
+    /** Like {@link #batchAsync}, and also yields the sums of increments and the documents of gets. */
+    CompletableFuture<WriteResult> executeBatchAsync(List<Operation> operations);
+
+    /** Like {@link #executeBatchAsync}, for operations in up to 100 roots. A cluster without transactions refuses it with INVALID_REQUEST. */
+    CompletableFuture<WriteResult> executeTransactionAsync(List<Operation> operations);
 
     /**
      * Reads the next part of an export of the subtree of {@code coordinate}, which may be above the root, or of the
@@ -61,6 +94,9 @@ public interface ArcstoreClient extends AutoCloseable {
      * also across splits and moves.
      */
     CompletableFuture<ExportPage> exportPageAsync(@Nullable String coordinate, @Nullable String cursor);
+
+    /** Reads the next changes of one shard of a feed. The read timeout starts after the wait of {@code request}. */
+    CompletableFuture<FeedPage> readFeedAsync(ChangeRequest.ReadFeed request);
 
     /** Finds the arcs of the subtree of {@code coordinate}, and asks their owners for the current leaders. */
     CompletableFuture<Location> locateAsync(String coordinate);
@@ -77,7 +113,7 @@ public interface ArcstoreClient extends AutoCloseable {
 
     /**
      * For gateways: asks any node whose topology has at least {@code minEpoch} for the permissions of {@code token}. It fails
-     * with UNAUTHENTICATED if that token is not valid.
+     * with UNAUTHENTICATED if that token is unknown or revoked. The caller checks the expiry time of the result.
      */
     CompletableFuture<AccessToken> resolveTokenAsync(String token, long minEpoch);
 
@@ -146,16 +182,108 @@ public interface ArcstoreClient extends AutoCloseable {
         return Futures.await(() -> readAsync(coordinate, subrings));
     }
 
+    default List<Optional<Document>> getMany(List<String> coordinates) {
+        return Futures.await(() -> getManyAsync(coordinates));
+    }
+
+    /** Counts what {@code subring} selects, whatever its limit. Beyond the work limit of one read, it adds up several snapshots. */
+    default long count(String coordinate, Subring subring) {
+        Subring counter = subring.toCount();
+        long count = 0;
+        do {
+            SubringResult result = read(coordinate, List.of(counter)).subrings().get(0);
+            count += Objects.requireNonNull(result.count());
+            counter = counter.withCursor(result.cursor());
+        } while (counter.cursor() != null);
+        return count;
+    }
+
+    default ScanPage scanPage(ScanQuery query) {
+        return Futures.await(() -> scanPageAsync(query));
+    }
+
+    /** Returns the documents of all pages of {@code query}. An iteration blocks for one page at a time. */
+    default Iterable<Document> scan(ScanQuery query) {
+        return () -> new PageIterator(query.cursor(), cursor -> scanPage(query.withCursor(cursor)));
+    }
+
+    default QueryPage queryPage(IndexQuery query) {
+        return Futures.await(() -> queryPageAsync(query));
+    }
+
+    /** Returns the documents of all pages of {@code query}. An iteration blocks for one page at a time. */
+    default Iterable<Document> query(IndexQuery query) {
+        return () -> new PageIterator(query.cursor(), cursor -> {
+            QueryPage page = queryPage(query.withCursor(cursor));
+            return new ScanPage(page.documents(), page.cursor());
+        });
+    }
+
+    /** Counts what {@code query} selects, whatever its limit. Beyond the work limit of one page, it adds up several. */
+    default long count(IndexQuery query) {
+        IndexQuery counter = query.toCount();
+        long count = 0;
+        do {
+            QueryPage page = queryPage(counter);
+            count += Objects.requireNonNull(page.count());
+            counter = counter.withCursor(page.cursor());
+        } while (counter.cursor() != null);
+        return count;
+    }
+
+    /** Starts the build of an index, unless one with this definition exists. It needs the role admin. */
+    default CompletableFuture<IndexStatus> createIndexAsync(IndexDefinition definition) {
+        return IndexCalls.createIndex(this, definition);
+    }
+
+    /** Fails with NOT_FOUND if no index has {@code name}. It needs a token without prefixes. */
+    default CompletableFuture<IndexStatus> getIndexAsync(String name) {
+        return IndexCalls.getIndex(this, name);
+    }
+
+    default CompletableFuture<List<IndexStatus>> listIndexesAsync() {
+        return IndexCalls.listIndexes(this).thenApply(ControllerResponse.IndexList::indexes);
+    }
+
+    /** Yields the first epoch without the index, or fails with NOT_FOUND. It needs the role admin. */
+    default CompletableFuture<Long> deleteIndexAsync(String name) {
+        return IndexCalls.deleteIndex(this, name);
+    }
+
+    default IndexStatus createIndex(IndexDefinition definition) {
+        return Futures.awaitChange(() -> createIndexAsync(definition));
+    }
+
+    default IndexStatus getIndex(String name) {
+        return Futures.await(() -> getIndexAsync(name));
+    }
+
+    default List<IndexStatus> listIndexes() {
+        return Futures.await(this::listIndexesAsync);
+    }
+
+    default long deleteIndex(String name) {
+        return Futures.awaitChange(() -> deleteIndexAsync(name));
+    }
+
     default Page readSubtree(String coordinate, int limit, @Nullable String cursor) {
         return Futures.await(() -> readSubtreeAsync(coordinate, limit, cursor));
     }
 
     default long batch(List<Operation> operations) {
-        return Futures.await(() -> batchAsync(operations));
+        return Futures.awaitChange(() -> batchAsync(operations));
+    }
+
+    default WriteResult executeBatch(List<Operation> operations) {
+        return Futures.awaitChange(() -> executeBatchAsync(operations));
+    }
+
+    default WriteResult executeTransaction(List<Operation> operations) {
+        return Futures.awaitChange(() -> executeTransactionAsync(operations));
     }
 
     default long write(Operation operation) {
-        return Futures.await(() -> writeAsync(operation));
+        return Futures.awaitChange(() -> writeAsync(operation));
     }
 
     default long put(String coordinate, byte[] json) {
@@ -185,6 +313,15 @@ public interface ArcstoreClient extends AutoCloseable {
         page.documents().forEach(consumer);
     }
 
+    default FeedPage readFeed(ChangeRequest.ReadFeed request) {
+        return Futures.await(() -> readFeedAsync(request));
+    }
+
+    /** Returns the changes of {@code shard} after {@code cursor}, or from the oldest retained one for null. It makes no call yet. */
+    default FeedReader followFeed(String name, int shard, @Nullable String cursor) {
+        return new FeedReader(this, name, shard, cursor);
+    }
+
     default Location locate(String coordinate) {
         return Futures.await(() -> locateAsync(coordinate));
     }
@@ -198,10 +335,10 @@ public interface ArcstoreClient extends AutoCloseable {
     }
 
     default Response callNode(String node, Request request, Duration timeout) {
-        return Futures.await(() -> callNodeAsync(node, request, timeout));
+        return Futures.awaitChange(() -> callNodeAsync(node, request, timeout));
     }
 
     default Response callController(ControllerRequest request, Duration timeout) {
-        return Futures.await(() -> callControllerAsync(request, timeout));
+        return Futures.awaitChange(() -> callControllerAsync(request, timeout));
     }
 }

@@ -31,7 +31,11 @@ public record ClusterStatus(Topology topology, List<NodeReport> nodes, Controlle
 
     /** Returns the backlog of the reachable nodes. It is at least 1 for each pending move, split and member removal. */
     public long getBacklogRecords() {
-        return Backlog.compute(topology, getNodeStatuses()).getTotalRecords();
+        return getBacklog().getTotalRecords();
+    }
+
+    public Backlog getBacklog() {
+        return Backlog.compute(topology, getNodeStatuses());
     }
 
     /** Returns the answers of the reachable nodes. */

@@ -8,6 +8,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The event loops of a client: its own, or those of a server that calls it. */
 public final class IoThreads {
@@ -15,7 +16,7 @@ public final class IoThreads {
     final ChannelFactory<SocketChannel> socketFactory;
     final boolean isShared;
 
-    private IoThreads(EventLoopGroup group, ChannelFactory<SocketChannel> socketFactory, boolean isShared) {
+    IoThreads(EventLoopGroup group, ChannelFactory<SocketChannel> socketFactory, boolean isShared) {
         this.group = group;
         this.socketFactory = socketFactory;
         this.isShared = isShared;
@@ -24,10 +25,16 @@ public final class IoThreads {
     /**
      * Like {@link ArcstoreClient#open}, but only large calls use threads of the client, and the others {@code group}. A call
      * from one of its loops completes on that loop, which saves two wake-ups. The caller shuts {@code group} down.
+     *
+     * @param predecessor a client of the same cluster. Neither of the two then reads older values than the other has seen.
      */
     public static ArcstoreClient openClient(
-            ClientOptions options, EventLoopGroup group, ChannelFactory<SocketChannel> socketFactory) {
-        return new NettyClient(options, () -> new IoThreads(group, socketFactory, true));
+            ClientOptions options,
+            EventLoopGroup group,
+            ChannelFactory<SocketChannel> socketFactory,
+            @Nullable ArcstoreClient predecessor) {
+        return new NettyClient(
+                options, () -> new IoThreads(group, socketFactory, true), predecessor, /* isBulkWriter= */ false);
     }
 
     static IoThreads create(int threadCount) {

@@ -1,6 +1,7 @@
 package io.arcstore.client;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Release;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.SignedHistory;
@@ -8,13 +9,16 @@ import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
+import io.arcstore.protocol.wire.MalformedMessageException;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.protocol.wire.ResponseFrame;
 import io.arcstore.routing.Router;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -22,6 +26,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The pipelined connection of one event loop to one node.
@@ -34,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * answer that, and a node never leaves its cluster without closing its connections.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
+@ChannelHandler.Sharable // It moves to a new channel if the previous one has failed to connect.
 final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private static final int HANDSHAKE_TIMEOUT_TICKS = 4;
     /** Replaces a socket whose peer has vanished, or whose retransmission timer has grown during a partition. */
@@ -50,6 +56,8 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** The call ids of a router are not negative. */
     private static final RequestFrame CLUSTER_QUERY = new RequestFrame(-1, new Request.GetTopology(Long.MAX_VALUE));
 
+    private static final long DICTIONARY_CALL_ID = -2;
+
     private final String address;
     private final Hello hello;
     private final Router router;
@@ -58,6 +66,8 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private final Runnable flushTask = this::flushRequests;
     private final NodeClock nodeClock = new NodeClock();
     private final Queue<RequestFrame> queuedRequests = new ArrayDeque<>();
+    private final DropDetector dropDetector;
+    private final ReplyDecompression decompression;
     private @Nullable Channel channel;
     private String nodeId = "";
     private @Nullable String clusterId;
@@ -68,19 +78,53 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
     private int idleTicks;
     private long lastBacklogBytes;
     private boolean isAwaitingInput;
+    private boolean acceptsDictionaries = true;
     private boolean isAccepted;
     private boolean hasReadCompletedFrame;
     private boolean isFlushScheduled;
     private boolean isClosed;
+    private boolean hasOnlyTopologyRequests = true;
+
+    /** Null unless the name of the node has further addresses. */
+    private @Nullable Runnable unusableListener;
 
     /** {@code onClosed} runs before the router learns of the end, so that a retry gets a new connection. */
-    NodeConnection(String address, Hello hello, Router router, Executor eventLoop, Runnable onClosed) {
+    NodeConnection(
+            String address,
+            Hello hello,
+            Router router,
+            Executor eventLoop,
+            DropDetector dropDetector,
+            Runnable onClosed) {
         super(ByteBuf.class);
+        this.dropDetector = dropDetector;
         this.address = address;
         this.hello = hello;
         this.router = router;
         this.eventLoop = eventLoop;
         this.onClosed = onClosed;
+        this.decompression = new ReplyDecompression(
+                DictionaryCache.SHARED,
+                address,
+                request -> sendDirectly(new RequestFrame(DICTIONARY_CALL_ID, request)));
+    }
+
+    /** Keeps the replies plain. A node has no memory for the dictionaries of all others. */
+    void declineDictionaries() {
+        acceptsDictionaries = false;
+    }
+
+    /** {@code listener} runs if the connection ends without a handshake, or has reached a node that belongs to no cluster. */
+    void setUnusableListener(Runnable listener) {
+        unusableListener = listener;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    boolean isAccepted() {
+        return isAccepted;
     }
 
     int getQueuedRequestCount() {
@@ -89,6 +133,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** Sends {@code frame} after the tasks that are ready now, in one system call with their requests. */
     void queueRequest(RequestFrame frame) {
+        hasOnlyTopologyRequests &= frame.request() instanceof Request.GetTopology;
         queuedRequests.add(frame);
         scheduleFlush();
     }
@@ -100,22 +145,34 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         long backlogBytes = channel == null ? 0 : channel.bytesBeforeWritable();
         if (isAccepted && backlogBytes < lastBacklogBytes) {
             silentTicks = 0;
+            dropDetector.recordSocketProgress();
         }
         lastBacklogBytes = backlogBytes;
         if (!isAccepted && ++silentTicks > HANDSHAKE_TIMEOUT_TICKS) {
             close("no handshake within " + HANDSHAKE_TIMEOUT_TICKS + " s");
         } else if ((isAwaitingInput || isSocketFull()) && ++silentTicks > RESPONSE_TIMEOUT_TICKS) {
             close("no response within " + RESPONSE_TIMEOUT_TICKS + " s");
-        } else if (isAccepted && !isAwaitingInput && ++idleTicks >= HEARTBEAT_INTERVAL_TICKS) {
-            sendHeartbeat(Objects.requireNonNull(channel));
+        } else if (dropDetector.checkDrop()) {
+            close("no response to a heartbeat");
+        } else if (dropDetector.startProbeIfDue(silentTicks)
+                || (isAccepted && !isAwaitingInput && ++idleTicks >= HEARTBEAT_INTERVAL_TICKS)) {
+            sendDirectly(CLUSTER_QUERY);
         }
+        decompression.runNextStep();
     }
 
-    private void sendHeartbeat(Channel socket) {
+    /** Sends a small request of the connection itself, ahead of the queue. */
+    private void sendDirectly(RequestFrame frame) {
+        Channel socket = Objects.requireNonNull(channel);
         ByteBuf output = socket.alloc().ioBuffer();
-        Frames.writeFrame(Frames.REQUEST, CLUSTER_QUERY, output);
-        isAwaitingInput = true;
+        encodeRequest(frame, output);
         socket.writeAndFlush(output, socket.voidPromise());
+    }
+
+    private void encodeRequest(RequestFrame frame, ByteBuf output) {
+        Frames.writeFrame(Frames.REQUEST, frame, output);
+        dropDetector.recordRequest(frame.request());
+        isAwaitingInput = true;
     }
 
     private boolean isSocketFull() {
@@ -163,24 +220,42 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         }
         hasReadCompletedFrame = true;
         if (isAccepted) {
-            onResponseFrame(Frames.RESPONSE.readWhole(body));
+            int frameBytes = body.readableBytes();
+            dropDetector.recordResponse(frameBytes);
+            onResponseFrame(Frames.RESPONSE.readWhole(body), frameBytes);
         } else {
             onHelloReply(Frames.HELLO_REPLY.readWhole(body));
         }
     }
 
-    private void onResponseFrame(ResponseFrame frame) {
+    private void onResponseFrame(ResponseFrame frame, int frameBytes) {
         if (frame.clockMillis() != 0) {
             nodeClock.recordSample(frame.clockMillis(), System.nanoTime());
         }
         if (frame.history() != null) {
             history = frame.history();
         }
+        if (frame.dictionaryHashes() != null && acceptsDictionaries) {
+            decompression.onOffer(frame.dictionaryHashes());
+        }
+        if (frame.callId() == DICTIONARY_CALL_ID) {
+            decompression.onResponse(frame.response());
+            return;
+        }
         if (frame.response() instanceof Response.TopologyResult result) {
             clusterId = result.delta().clusterId();
         }
+        if (unusableListener != null
+                && hasOnlyTopologyRequests
+                && frame.response() instanceof Response.ErrorResponse error
+                && error.code() == ErrorCode.NOT_OWNER) {
+            unusableListener.run();
+            router.onResponse(frame.callId(), error, history);
+            close(error.message());
+            return;
+        }
         if (frame.callId() != CLUSTER_QUERY.callId()) {
-            router.onResponse(frame.callId(), frame.response(), history);
+            router.onResponse(frame.callId(), decompression.decompressResponse(frame.response(), frameBytes), history);
             return;
         }
         isClusterQueryPending = false;
@@ -196,13 +271,25 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         return clusterId == null && router.needsClusterId(frame.request());
     }
 
+    private void refuseRequests(ErrorCode code, String message) {
+        closeSocket();
+        Response errorResponse = Response.ErrorResponse.of(code, message);
+        queuedRequests.forEach(frame -> router.onResponse(frame.callId(), errorResponse));
+    }
+
     private void onHelloReply(HelloReply reply) {
         if (reply instanceof HelloReply.Refused refused) {
-            closeSocket();
-            Response errorResponse = Response.ErrorResponse.of(refused.code(), refused.message());
-            queuedRequests.forEach(frame -> router.onResponse(frame.callId(), errorResponse));
+            refuseRequests(refused.code(), refused.message());
+            return;
+        }
+        HelloReply.Accepted accepted = (HelloReply.Accepted) reply;
+        if (accepted.version() < Release.MINIMUM.formatVersion()) {
+            refuseRequests(
+                    ErrorCode.INVALID_REQUEST,
+                    "node " + accepted.nodeId() + " runs a release before " + Release.MINIMUM.version()
+                            + ", which a client of release " + Release.CURRENT.version()
+                            + " cannot use; upgrade the nodes first");
         } else {
-            HelloReply.Accepted accepted = (HelloReply.Accepted) reply;
             nodeId = accepted.nodeId();
             version = accepted.version();
             isAccepted = true;
@@ -216,6 +303,7 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
             silentTicks = 0;
             idleTicks = 0;
             isAwaitingInput = false;
+            dropDetector.recordInput(/* isPartial= */ !hasReadCompletedFrame);
             if (!hasReadCompletedFrame) {
                 router.onPartialResponse(address);
             }
@@ -238,13 +326,23 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
         if (!isAccepted && cause instanceof TooLongFrameException) {
             close("the reply is not in the native protocol; expected the address of a node, not of a gateway");
         } else {
+            if (cause instanceof RuntimeException
+                    && !(cause instanceof DecoderException)
+                    && !(cause instanceof MalformedMessageException)) {
+                LoggerFactory.getLogger(NodeConnection.class).warn("Cannot handle a response of {}", address, cause);
+            }
             closeAfterFailure(cause);
         }
     }
 
     /** Closes the connection without a report to the router. */
     void closeSocket() {
+        if (!isClosed && !isAccepted && unusableListener != null) {
+            unusableListener.run();
+        }
         isClosed = true;
+        dropDetector.reset();
+        decompression.close();
         onClosed.run();
         if (channel != null) {
             channel.close();
@@ -276,20 +374,21 @@ final class NodeConnection extends SimpleChannelInboundHandler<ByteBuf> {
             // A buffer is passed on when half full, so that a small frame never makes it grow.
             while (output.writerIndex() < OUTPUT_BUFFER_BYTES / 2 && !queuedRequests.isEmpty()) {
                 if (awaitsClusterId(queuedRequests.element())) {
-                    Frames.writeFrame(Frames.REQUEST, CLUSTER_QUERY, output);
+                    encodeRequest(CLUSTER_QUERY, output);
                     isClusterQueryPending = true;
-                    isAwaitingInput = true;
                     break;
                 }
                 RequestFrame frame = queuedRequests.remove();
-                if (!FormatVersions.isSupported(frame.request(), version)) {
+                if (!FormatVersions.isSupported(frame.request(), Release.toFormatVersion(version))) {
                     Response errorResponse = Response.ErrorResponse.of(
                             ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(frame.request()));
                     eventLoop.execute(() -> router.onResponse(frame.callId(), errorResponse));
                 } else if (router.confirmSending(frame.callId(), nodeId, clusterId, history)) {
-                    Frames.writeFrame(Frames.REQUEST, addDeadline(frame), output);
-                    isAwaitingInput = true;
+                    encodeRequest(addDeadline(frame), output);
                 }
+            }
+            if (dropDetector.recordOutput(output.readableBytes())) {
+                sendDirectly(CLUSTER_QUERY);
             }
             while (output.readableBytes() > OUTPUT_SLICE_BYTES) {
                 channel.write(output.readRetainedSlice(OUTPUT_SLICE_BYTES), channel.voidPromise());

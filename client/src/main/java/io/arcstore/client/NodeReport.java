@@ -3,6 +3,7 @@ package io.arcstore.client;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
 import io.arcstore.model.Usage;
+import io.arcstore.protocol.NodeTelemetry;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
 import java.util.LinkedHashMap;
@@ -21,6 +22,11 @@ public record NodeReport(Member member, Response.@Nullable NodeStatus status) {
         return status == null || status.release() == null
                 ? null
                 : status.release().version();
+    }
+
+    /** Returns null if the node is unreachable, or runs release 0.3.1. */
+    public @Nullable NodeTelemetry findTelemetry() {
+        return status == null ? null : status.telemetry();
     }
 
     public long getEpoch() {

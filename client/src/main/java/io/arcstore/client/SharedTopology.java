@@ -3,6 +3,7 @@ package io.arcstore.client;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.SignedHistory;
 import io.arcstore.routing.Router;
+import io.arcstore.routing.SeenPositions;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedTopology {
     private final Consumer<Topology> listener;
+    private final SeenPositions seenPositions;
     private volatile @Nullable Topology topology;
     private volatile @Nullable SignedHistory signedHistory;
 
     /** {@code listener} gets each newer topology. */
-    SharedTopology(Consumer<Topology> listener) {
+    SharedTopology(Consumer<Topology> listener, SeenPositions seenPositions) {
         this.listener = listener;
+        this.seenPositions = seenPositions;
+    }
+
+    SeenPositions getSeenPositions() {
+        return seenPositions;
     }
 
     @Nullable

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * completes the calls that it has started instead of only starting more.
  */
 final class SubmissionQueue {
-    private static final int MAX_CALLS_PER_POLL = 128;
+    static final int MAX_CALLS_PER_POLL = 128;
 
     private final Scheduler loop;
     private final Queue<Submission> queue = new ConcurrentLinkedQueue<>();

@@ -40,7 +40,7 @@ final class WideReadBudget {
                     ErrorCode.OVERLOADED,
                     "the subrings of the reads in progress exceed " + limitBytes + " bytes; retry later"));
         }
-        CompletableFuture<Page> result = new CompletableFuture<>();
+        CompletableFuture<Page> result = new CallFuture<>();
         read.get().whenComplete((page, failure) -> {
             chargedBytes.addAndGet(-byteCount);
             if (failure == null) {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,8 +39,13 @@ class ConnectionIdentityTest {
             new SplittableRandom(1),
             (address, nodeId, callId, request) -> this.connection.queueRequest(new RequestFrame(callId, request)),
             List.of());
-    private final NodeConnection connection =
-            new NodeConnection(MEMBER.address(), new Hello.Client("secret"), router, Runnable::run, () -> {});
+    private final NodeConnection connection = new NodeConnection(
+            MEMBER.address(),
+            new Hello.Client("secret"),
+            router,
+            Runnable::run,
+            new DropDetector(new AtomicInteger()),
+            () -> {});
 
     @ParameterizedTest
     @CsvSource({"n1, own, true", "n1, other, false", "n2, own, false"})

@@ -69,7 +69,7 @@ class ConnectorTest {
         assertThat(lookupCount).hasValue(2);
     }
 
-    private InetSocketAddress resolveAddress(String address) {
+    private List<InetSocketAddress> resolveAddress(String address) {
         lookupCount.incrementAndGet();
         if (address.equals(SLOW_ADDRESS)) {
             slowLookup.join();
@@ -82,7 +82,12 @@ class ConnectorTest {
                 address,
                 new Bootstrap().group(eventLoop),
                 new NodeConnection(
-                        address, new Hello.Client("secret"), router, eventLoop, () -> closedAddresses.add(address)));
+                        address,
+                        new Hello.Client("secret"),
+                        router,
+                        eventLoop,
+                        new DropDetector(new AtomicInteger()),
+                        () -> closedAddresses.add(address)));
     }
 
     private String pollClosedAddress() throws InterruptedException {

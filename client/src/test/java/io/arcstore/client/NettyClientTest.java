@@ -9,6 +9,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.Release;
 import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Hello;
@@ -16,13 +17,24 @@ import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.routing.Operation;
 import io.arcstore.routing.Subring;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -55,6 +67,28 @@ class NettyClientTest {
     void closeClient() throws IOException {
         client.close();
         listener.close();
+    }
+
+    @Test
+    void failedCallIsTimedByItsErrorCode() {
+        MeterRegistry registry = new SimpleMeterRegistry();
+        new ArcstoreClientMetrics(client).bindTo(registry);
+
+        CompletableFuture<?> page = client.readAsync("users/1", List.of());
+        client.close();
+        page.handle((result, failure) -> failure).join();
+
+        assertThat(registry.get("arcstore.client.calls")
+                        .tags("operation", "page", "outcome", "UNAVAILABLE")
+                        .timer()
+                        .count())
+                .isOne();
+        assertThat(registry.get("arcstore.client.calls")
+                        .tags("operation", "page", "outcome", "OK")
+                        .timer()
+                        .count())
+                .isZero();
+        assertThat(registry.get("arcstore.client.active.calls").gauge().value()).isZero();
     }
 
     @Test
@@ -190,11 +224,146 @@ class NettyClientTest {
     }
 
     @Test
+    void waitForAFutureOnAnIoThreadFailsInsteadOfDeadlocking() throws IOException {
+        var call = startCall(REQUEST);
+        List<Supplier<CompletableFuture<?>>> innerCalls = List.of(
+                () -> client.getAsync("users/1"),
+                () -> client.locateAsync("users/1"),
+                () -> client.readAsync("users/1", Collections.nCopies(100, Subring.of("orders"))));
+        var callbacks = innerCalls.stream()
+                .map(inner -> call.thenApply(response -> inner.get().join()))
+                .toList();
+        try (ScriptedSocket node = acceptConnection()) {
+            node.writeResponse(node.readRequest(), DONE);
+            callbacks.forEach(
+                    callback -> assertThatThrownBy(callback::join).hasCauseInstanceOf(IllegalStateException.class));
+        }
+    }
+
+    @Test
+    void writeThatOutwaitsItsTimeoutInABacklogIsNotStarted() throws IOException {
+        Duration timeout = Duration.ofMillis(50);
+        client.close();
+        client = ArcstoreClient.open(ClientOptions.of(List.of(address), "secret")
+                .withIoThreadCount(1)
+                .withReadTimeout(TIMEOUT)
+                .withWriteTimeout(timeout));
+        var writes = startCall(REQUEST).thenApply(response -> {
+            var queued = IntStream.range(0, 5000)
+                    .mapToObj(index -> client.putAsync("users/" + index, new byte[] {'1'}))
+                    .toList();
+            for (long endNanos = System.nanoTime() + 2 * timeout.toNanos(); System.nanoTime() - endNanos < 0; ) {
+                LockSupport.parkNanos(timeout.toNanos());
+            }
+            return queued;
+        });
+        try (ScriptedSocket node = acceptConnection()) {
+            node.writeResponse(node.readRequest(), DONE);
+
+            assertThatThrownBy(writes.join().get(0)::join)
+                    .cause()
+                    .hasMessageContaining("I/O thread of the client")
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void callsEndAtTheirTimeoutsWhileACallbackBlocksTheIoThread() throws IOException {
+        Duration timeout = Duration.ofSeconds(2);
+        client.close();
+        client = ArcstoreClient.open(ClientOptions.of(List.of(address), "secret")
+                .withReadTimeout(timeout)
+                .withWriteTimeout(timeout));
+        var blockage = new CompletableFuture<Boolean>();
+        var release = new CompletableFuture<Boolean>();
+        var unused = startCall(REQUEST).thenRun(() -> {
+            blockage.complete(true);
+            release.join();
+        });
+        try (ScriptedSocket node = acceptConnection()) {
+            RequestFrame request = node.readRequest();
+            var startedWrite = client.deleteAsync("users/1");
+            node.readRequest();
+            node.writeResponse(request, DONE);
+            blockage.join();
+
+            var queuedWrite = client.deleteAsync("users/2");
+            assertFailure(() -> client.get("users/1"), ErrorCode.UNAVAILABLE);
+            assertFailure(() -> Futures.await(() -> startedWrite), ErrorCode.OUTCOME_UNKNOWN);
+            assertFailure(() -> Futures.await(() -> queuedWrite), ErrorCode.UNAVAILABLE);
+        } finally {
+            release.complete(true);
+        }
+    }
+
+    @Test
+    void callSucceedsAfterItsIoThreadHasStalledOutsideACallback() {
+        Duration timeout = Duration.ofSeconds(3);
+        var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        var release = new CompletableFuture<Boolean>();
+        group.execute(release::join);
+        new Thread(this::serveTopology).start();
+        try (ArcstoreClient stalledClient = IoThreads.openClient(
+                ClientOptions.of(List.of(address), "secret").withReadTimeout(timeout),
+                group,
+                NioSocketChannel::new,
+                null)) {
+            var call = stalledClient.fetchTopologyAsync();
+            assertThatThrownBy(() -> call.get(timeout.toSeconds() + 2, TimeUnit.SECONDS))
+                    .isInstanceOf(TimeoutException.class);
+
+            release.complete(true);
+            assertThat(call.join().getClusterId()).isEqualTo("cluster");
+        } finally {
+            release.complete(true);
+            var unused = group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    @Test
+    void interruptEndsABlockingCallWithoutATimeoutAndStaysPending() {
+        Duration unlimited = Duration.ofMillis(Long.MAX_VALUE);
+        try (ArcstoreClient unlimitedClient = ArcstoreClient.open(ClientOptions.of(List.of(address), "secret")
+                .withReadTimeout(unlimited)
+                .withWriteTimeout(ChronoUnit.FOREVER.getDuration())
+                .withStatusTimeout(unlimited))) {
+            assertInterruptedCall(() -> unlimitedClient.get("users/1"), ErrorCode.UNAVAILABLE);
+            assertInterruptedCall(() -> unlimitedClient.delete("users/1"), ErrorCode.OUTCOME_UNKNOWN);
+            assertInterruptedCall(
+                    () -> unlimitedClient.callController(new ControllerRequest.ConfirmTopology(0), unlimited),
+                    ErrorCode.OUTCOME_UNKNOWN);
+
+            Thread.currentThread().interrupt();
+            assertFailure(() -> unlimitedClient.delete("users/1"), ErrorCode.UNAVAILABLE);
+            assertThat(Thread.interrupted()).isTrue();
+        }
+    }
+
+    private static void assertInterruptedCall(ThrowingCallable call, ErrorCode expectedCode) {
+        Thread caller = Thread.currentThread();
+        new Thread(() -> {
+                    while (caller.isAlive()
+                            && !(LockSupport.getBlocker(caller) instanceof ForkJoinPool.ManagedBlocker)) {
+                        LockSupport.parkNanos(1_000_000);
+                    }
+                    caller.interrupt();
+                })
+                .start();
+        assertFailure(call, expectedCode);
+        assertThat(Thread.interrupted()).isTrue();
+    }
+
+    @Test
+    void optionOutOfRangeIsRefusedByName() {
+        ClientOptions options = ClientOptions.of(List.of(address), "secret");
+        assertThatThrownBy(() -> options.withIoThreadCount(Integer.MAX_VALUE)).hasMessageStartingWith("ioThreadCount");
+        assertThatThrownBy(() -> options.withReadTimeout(Duration.ofSeconds(Long.MIN_VALUE)))
+                .hasMessageStartingWith("readTimeout");
+    }
+
+    @Test
     void connectionOfATopologyPollClosesAfterItsResponse() throws IOException {
-        Response topology = new Response.TopologyResult(InitialPlacement.create(
-                "cluster",
-                ClusterSettings.DEFAULT.withReplicationFactor(1),
-                List.of(new Member("n1", address, "z1", "m1", 1, false))));
+        Response topology = createTopologyResponse();
         try (ScriptedSocket node = acceptConnection()) {
             node.writeResponse(node.readRequest(), topology);
 
@@ -209,6 +378,26 @@ class NettyClientTest {
             assertFailure(() -> Addresses.parseAddress(malformed), ErrorCode.INVALID_REQUEST);
         }
         assertThat(Addresses.parseAddress("[::1]:7401").getPort()).isEqualTo(7401);
+    }
+
+    /** Answers the requests of one connection, and starts a thread for the next, such as that of a periodic poll. */
+    private void serveTopology() {
+        try (ScriptedSocket node = new ScriptedSocket(listener.accept())) {
+            new Thread(this::serveTopology).start();
+            node.answerHello(new HelloReply.Accepted("n1", Release.CURRENT.formatVersion()));
+            while (true) {
+                node.writeResponse(node.readRequest(), createTopologyResponse());
+            }
+        } catch (IOException closed) {
+            // The client or the test has closed the socket.
+        }
+    }
+
+    private Response createTopologyResponse() {
+        return new Response.TopologyResult(InitialPlacement.create(
+                "cluster",
+                ClusterSettings.DEFAULT.withReplicationFactor(1),
+                List.of(new Member("n1", address, "z1", "m1", 1, false))));
     }
 
     private CompletableFuture<Response> startCall(Request request) {

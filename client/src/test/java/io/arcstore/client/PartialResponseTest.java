@@ -14,6 +14,7 @@ import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.routing.Router;
+import io.arcstore.routing.SeenPositions;
 import io.arcstore.routing.Subring;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,15 +37,25 @@ class PartialResponseTest {
 
     private final ManualScheduler scheduler = new ManualScheduler();
     private final List<String> readAddresses = new ArrayList<>();
-    private final Router router =
-            new Router(scheduler, new SplittableRandom(1), this::answerRequest, List.of("n1:1"), RequestClass.LARGE);
+    private final Router router = new Router(
+            scheduler,
+            new SplittableRandom(1),
+            this::answerRequest,
+            List.of("n1:1"),
+            RequestClass.LARGE,
+            new SeenPositions());
 
     @Test
     void largeReadIsHedgedOnlyAfterItsResponseHasStalled() {
         router.read("users/1", List.of(Subring.of("orders")), TimeUnit.SECONDS.toNanos(60), page -> {}, failure -> {});
         scheduler.advanceMillis(1);
-        EmbeddedChannel channel = new EmbeddedChannel(
-                new NodeConnection(readAddresses.get(0), new Hello.Client("secret"), router, Runnable::run, () -> {}));
+        EmbeddedChannel channel = new EmbeddedChannel(new NodeConnection(
+                readAddresses.get(0),
+                new Hello.Client("secret"),
+                router,
+                Runnable::run,
+                new DropDetector(new AtomicInteger()),
+                () -> {}));
         channel.writeInbound(Unpooled.wrappedBuffer(Frames.HELLO_REPLY.encode(new HelloReply.Accepted("n1", 6))));
 
         // The frame decoder before the connection passes on only the end of a read that completes no frame.

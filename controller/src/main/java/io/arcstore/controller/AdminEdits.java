@@ -28,6 +28,7 @@ final class AdminEdits {
     private static final long MIN_MIGRATION_BYTES_PER_SECOND = 1024;
     private static final long MIN_ARC_BYTES = 1024;
     private static final long MIN_REBUILD_DELAY_MILLIS = 1000;
+    private static final long MIN_AUTO_RECOVERY_DELAY_MILLIS = 1000;
 
     private AdminEdits() {}
 
@@ -76,6 +77,14 @@ final class AdminEdits {
                         MIN_REBUILD_DELAY_MILLIS),
                 current.replicasPerNode(),
                 current.isReplicationFactorExplicit() || change.replicationFactor() != null));
+        Long delayMillis = change.autoRecoveryDelayMillis();
+        if (delayMillis != null) {
+            if (delayMillis != 0 && delayMillis < MIN_AUTO_RECOVERY_DELAY_MILLIS) {
+                throw createRefusal("the auto recovery delay in milliseconds is " + delayMillis
+                        + "; expected 0, or at least " + MIN_AUTO_RECOVERY_DELAY_MILLIS);
+            }
+            draft.editCluster(cluster -> cluster.autoRecoveryDelayMillis = delayMillis);
+        }
         ArcLimit.validateChange(draft.getBase(), draft.getCluster());
     }
 
@@ -92,7 +101,7 @@ final class AdminEdits {
             validateMember(added);
             if (isRemoved(topology, added.id())) {
                 throw createRefusal("node " + added.id()
-                        + " was removed and cannot join again; use a new id and an empty data directory");
+                        + " was removed and cannot join again; a new node needs another id and another data directory");
             }
             Member existing = members.stream()
                     .filter(member ->

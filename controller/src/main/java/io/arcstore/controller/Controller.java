@@ -49,6 +49,11 @@ public final class Controller {
         }
     }
 
+    /** Counts the zones that are down and wait for an operator's decision. Only the leader knows any. */
+    public int countZoneOutages() {
+        return session == null ? 0 : session.countZoneOutages();
+    }
+
     private void scheduleTick(ControllerSession ticked, long delayNanos) {
         host.getScheduler().schedule(delayNanos, () -> {
             if (ticked.equals(updateSession())) {

@@ -1,5 +1,6 @@
 package io.arcstore.controller;
 
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
@@ -26,10 +27,12 @@ final class ControllerSession {
     private final TopologyWriter writer;
     private final ReportTable reports;
     private final DrainProtocol drainProtocol;
+    private final RebuildPolicy rebuildPolicy;
     private final Rebalancer rebalancer;
     private final SplitPlacementOperations splitOperations;
     private final PlanPreviews previews;
     private final MemberCleanup cleanup;
+    private final IndexMonitor indexMonitor;
     private long lastTickNanos;
     private long lastFenceCheckNanos;
     private long lastDownMemberQueryNanos;
@@ -40,10 +43,12 @@ final class ControllerSession {
         writer = new TopologyWriter(host, host.getControllerTerm());
         reports = new ReportTable(host);
         drainProtocol = new DrainProtocol(host, writer, reports, statusRelay);
-        rebalancer = new Rebalancer(host, reports);
+        rebuildPolicy = new RebuildPolicy(host, reports);
+        rebalancer = new Rebalancer(host, reports, rebuildPolicy);
         splitOperations = new SplitPlacementOperations(host, reports);
         previews = new PlanPreviews(host, writer, reports, rebalancer);
         cleanup = new MemberCleanup(reports);
+        indexMonitor = new IndexMonitor(host);
         lastTickNanos = host.getScheduler().getNanos();
         lastFenceCheckNanos = lastTickNanos;
         lastDownMemberQueryNanos = lastTickNanos;
@@ -57,6 +62,10 @@ final class ControllerSession {
         return drainProtocol.hasWaiters();
     }
 
+    int countZoneOutages() {
+        return rebuildPolicy.countZoneOutages();
+    }
+
     void close() {
         drainProtocol.answerWaiters();
     }
@@ -65,19 +74,64 @@ final class ControllerSession {
         switch (request) {
             case ControllerRequest.SubmitReports batch -> responder.accept(acceptReports(batch));
             case ControllerRequest.CreateToken create ->
-                commitEdit(draft -> TokenEdits.createToken(draft, create.token()), responder);
+                commitEdit(create.epoch(), draft -> TokenEdits.createToken(draft, create.token()), responder);
             case ControllerRequest.RevokeToken revoke ->
-                commitEdit(draft -> TokenEdits.revokeToken(draft, revoke.digest()), responder);
+                commitEdit(
+                        ControllerRequest.ANY_EPOCH,
+                        draft -> TokenEdits.revokeToken(draft, revoke.digest()),
+                        responder);
+            case ControllerRequest.CreateFeed create ->
+                commitEdit(create.epoch(), draft -> FeedEdits.createFeed(draft, create.feed()), responder);
+            case ControllerRequest.StartFeed start ->
+                commitEdit(
+                        ControllerRequest.ANY_EPOCH,
+                        draft -> FeedEdits.startFeed(draft, start.feedId(), start.startSecond()),
+                        responder);
+            case ControllerRequest.DeleteFeed delete ->
+                commitEdit(
+                        ControllerRequest.ANY_EPOCH, draft -> FeedEdits.deleteFeed(draft, delete.feedId()), responder);
+            case ControllerRequest.StartArchive start ->
+                commitEdit(start.epoch(), draft -> ArchiveEdits.startArchive(draft, start.settings()), responder);
+            case ControllerRequest.ConfirmArchive confirm ->
+                commitEdit(
+                        ControllerRequest.ANY_EPOCH,
+                        draft -> ArchiveEdits.confirmArchive(draft, confirm.createdEpoch()),
+                        responder);
+            case ControllerRequest.StopArchive stop ->
+                commitEdit(
+                        ControllerRequest.ANY_EPOCH,
+                        draft -> ArchiveEdits.stopArchive(draft, stop.createdEpoch()),
+                        responder);
+            case ControllerRequest.CreateIndex create ->
+                commitEdit(
+                        create.epoch(),
+                        draft -> IndexEdits.createIndex(draft, create.definition(), create.indexId()),
+                        responder);
+            case ControllerRequest.DeleteIndex delete ->
+                commitEdit(
+                        ControllerRequest.ANY_EPOCH,
+                        draft -> IndexEdits.deleteIndex(draft, delete.indexId()),
+                        responder);
+            case ControllerRequest.RestoreChange change ->
+                commitEdit(change.epoch(), draft -> RestoreEdits.applyChange(draft, change), responder);
+            case ControllerRequest.ListIndexes _ -> responder.accept(indexMonitor.listIndexes());
             case ControllerRequest.ChangeMembers change -> submitMemberChange(change, responder);
             case ControllerRequest.ChangeSettings change ->
-                commitEdit(draft -> changeSettings(draft, change), responder);
+                commitEdit(change.epoch(), draft -> AdminEdits.changeSettings(draft, change), responder);
             case ControllerRequest.FinalizeUpgrade upgrade ->
-                new UpgradeFinalizer(host, writer, statusRelay, reports, upgrade.release(), responder).start();
+                new UpgradeFinalizer(host, writer, statusRelay, reports, upgrade.release(), responder)
+                        .start(upgrade.epoch());
+            case ControllerRequest.StartMaintenance start ->
+                commitEdit(start.epoch(), draft -> MaintenanceEdits.startMaintenance(draft, start, reports), responder);
+            case ControllerRequest.EndMaintenance end ->
+                commitEdit(end.epoch(), draft -> MaintenanceEdits.endMaintenance(draft, end.nodeIds()), responder);
+            case ControllerRequest.RebuildNodes rebuild ->
+                commitEdit(rebuild.epoch(), draft -> MaintenanceEdits.startRebuild(draft, rebuild, reports), responder);
             case ControllerRequest.Drain drain -> drainProtocol.drain(drain, responder);
             case ControllerRequest.Resume resume -> drainProtocol.resume(resume.epoch(), responder);
             case ControllerRequest.AwaitFences await -> drainProtocol.awaitFences(await.epoch(), responder);
             case ControllerRequest.CheckDrain check -> drainProtocol.checkDrain(check.epoch(), responder);
-            case ControllerRequest.SplitRoot split -> responder.accept(splitOperations.advanceRequest(split));
+            case ControllerRequest.SplitRoot split -> advanceSplit(split, responder);
             case ControllerRequest.RankRoots _ -> responder.accept(splitOperations.rankRoots());
             case ControllerRequest.ConfirmTopology _ ->
                 throw new IllegalArgumentException("the node, not its controller, answers " + request);
@@ -91,6 +145,7 @@ final class ControllerSession {
             reports.resetSilence();
         }
         lastTickNanos = nowNanos;
+        rebuildPolicy.updateExemptions();
         if (nowNanos - lastDownMemberQueryNanos >= DOWN_MEMBER_QUERY_INTERVAL_NANOS) {
             lastDownMemberQueryNanos = nowNanos;
             queryDownMembers();
@@ -104,12 +159,15 @@ final class ControllerSession {
         }
         TopologyDraft draft = new TopologyDraft(host.getTopology());
         reports.updateMembers(draft.getBase());
+        rebuildPolicy.removeEndedRequests(draft);
         drainProtocol.requestRemainingFences(draft);
         reports.foldDescriptors(draft);
         cleanup.supersedeMovesToDownNodes(draft);
+        cleanup.supersedeMovesToDamagedReplicas(draft);
         splitOperations.addOperations(draft);
         rebalancer.addOperations(draft);
         cleanup.banEmptyLeavingNodes(draft);
+        indexMonitor.addOutcomes(draft);
         writer.commitIfChanged(draft);
         return draft.isFull();
     }
@@ -133,22 +191,28 @@ final class ControllerSession {
         } else if (request.isDryRun()) {
             previews.previewChange(request.change(), responder);
         } else {
-            commitEdit(draft -> changeMembers(draft, request), responder);
+            commitEdit(request.epoch(), draft -> changeMembers(draft, request), responder);
         }
     }
 
     private void changeMembers(TopologyDraft draft, ControllerRequest.ChangeMembers request) {
         AdminEdits.changeMembers(draft, request.change(), rebalancer::findFailedNodeIds);
-        boolean hasEffect = !draft.isEmpty();
-        fenceEdit(draft, request.epoch());
-        if (hasEffect) {
+        if (!draft.isEmpty()) {
+            draft.requireCurrentRequest(request.epoch());
             rebalancer.onMemberChange(request.change(), draft);
         }
     }
 
-    private static void changeSettings(TopologyDraft draft, ControllerRequest.ChangeSettings request) {
-        AdminEdits.changeSettings(draft, request);
-        fenceEdit(draft, request.epoch());
+    private void advanceSplit(ControllerRequest.SplitRoot request, Consumer<Response> responder) {
+        Response progress;
+        try {
+            TopologyDraft.requireCurrentEpoch(host.getTopology(), request.epoch());
+            progress = splitOperations.advanceRequest(request);
+        } catch (ArcstoreException refusal) {
+            writer.submitRefusal(request.epoch(), refusal, responder::accept);
+            return;
+        }
+        responder.accept(progress);
     }
 
     private static void fenceEdit(TopologyDraft draft, long requestEpoch) {
@@ -158,8 +222,12 @@ final class ControllerSession {
         }
     }
 
-    private void commitEdit(Consumer<TopologyDraft> edit, Consumer<Response> responder) {
-        writer.submit(edit, epoch -> responder.accept(new ControllerResponse.Committed(epoch)), responder::accept);
+    private void commitEdit(long requestEpoch, Consumer<TopologyDraft> edit, Consumer<Response> responder) {
+        writer.submit(
+                requestEpoch,
+                edit.andThen(draft -> fenceEdit(draft, requestEpoch)),
+                epoch -> responder.accept(new ControllerResponse.Committed(epoch)),
+                responder::accept);
     }
 
     private Response acceptReports(ControllerRequest.SubmitReports batch) {

@@ -14,6 +14,7 @@ import io.arcstore.protocol.ResumeBlockers;
 import io.arcstore.protocol.StopSafety;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -62,19 +63,20 @@ final class DrainProtocol {
 
     void drain(ControllerRequest.Drain request, Consumer<Response> responder) {
         writer.submit(
+                request.epoch(),
                 draft -> closeFences(draft, request.epoch(), request.nodeIds()),
                 epoch -> awaitFences(epoch, responder),
                 responder::accept);
     }
 
     void resume(long requestEpoch, Consumer<Response> responder) {
-        resume(requestEpoch, MAX_RESUME_POLLS, responder);
+        resume(requestEpoch, MAX_RESUME_POLLS, ResumeCheck.NONE, responder);
     }
 
-    private void resume(long requestEpoch, int remainingPollCount, Consumer<Response> responder) {
+    private void resume(long requestEpoch, int remainingPollCount, ResumeCheck previous, Consumer<Response> responder) {
         Topology checked = host.getTopology();
         if (!checked.getCluster().isDraining()) {
-            commitResume(checked, requestEpoch, responder);
+            decideResume(checked, requestEpoch, List.of(), responder);
             return;
         }
         if (checked.getCluster().updatedEpoch() > requestEpoch) {
@@ -83,21 +85,21 @@ final class DrainProtocol {
         }
         if (writer.isLeading() && !reports.findUnfoldedFences().isEmpty()) {
             // The epochs that fold these fences would invalidate the check.
-            host.getScheduler().schedule(FOLD_POLL_NANOS, () -> resume(requestEpoch, remainingPollCount, responder));
+            host.getScheduler()
+                    .schedule(FOLD_POLL_NANOS, () -> resume(requestEpoch, remainingPollCount, previous, responder));
             return;
         }
-        statusRelay.pollMembers(checked, checked.getEpoch(), statuses -> checkResume(checked, statuses), check -> {
-            if (check.blockers().isEmpty()) {
-                commitResume(checked, requestEpoch, responder);
-            } else if (check.isEveryMemberCurrent() && remainingPollCount > 1) {
-                host.getScheduler()
-                        .schedule(
-                                RESUME_POLL_INTERVAL_NANOS,
-                                () -> resume(requestEpoch, remainingPollCount - 1, responder));
-            } else {
-                responder.accept(new ControllerResponse.ResumeRefused(check.blockers()));
-            }
-        });
+        statusRelay.pollMembers(
+                checked, checked.getEpoch(), statuses -> checkResume(checked, statuses, previous), check -> {
+                    if (!check.blockers().isEmpty() && check.isEveryMemberCurrent() && remainingPollCount > 1) {
+                        host.getScheduler()
+                                .schedule(
+                                        RESUME_POLL_INTERVAL_NANOS,
+                                        () -> resume(requestEpoch, remainingPollCount - 1, check, responder));
+                    } else {
+                        decideResume(checked, requestEpoch, check.blockers(), responder);
+                    }
+                });
     }
 
     void checkDrain(long epoch, Consumer<Response> responder) {
@@ -164,8 +166,11 @@ final class DrainProtocol {
         return isBehind;
     }
 
-    private ResumeCheck checkResume(Topology topology, Collection<Response.NodeStatus> statuses) {
-        Backlog backlog = Backlog.compute(topology, statuses);
+    private ResumeCheck checkResume(Topology topology, Collection<Response.NodeStatus> statuses, ResumeCheck previous) {
+        Set<Long> currentArcIds =
+                new HashSet<>(previous.epoch() == topology.getEpoch() ? previous.currentArcIds() : Set.of());
+        Backlog.updateCurrentArcIds(statuses, currentArcIds);
+        Backlog backlog = Backlog.compute(topology, statuses, currentArcIds);
         List<Blocker> blockers = new ArrayList<>(ResumeBlockers.findNodeBlockers(topology, statuses, backlog));
         if (blockers.isEmpty() && backlog.isRebalancing()) {
             blockers.add(new Blocker(
@@ -175,7 +180,7 @@ final class DrainProtocol {
                 .filter(status -> status.epoch() == topology.getEpoch())
                 .count();
         return new ResumeCheck(
-                blockers, currentCount == topology.getCluster().members().size());
+                blockers, currentCount == topology.getCluster().members().size(), topology.getEpoch(), currentArcIds);
     }
 
     private static Response createDrainReport(Topology topology, long epoch, Collection<Response.NodeStatus> statuses) {
@@ -230,9 +235,15 @@ final class DrainProtocol {
         }
     }
 
-    private void commitResume(Topology checked, long requestEpoch, Consumer<Response> responder) {
+    /** A refusal also passes through the writer: another copy may have ended the drain during the check, or be about to. */
+    private void decideResume(
+            Topology checked, long requestEpoch, List<Blocker> blockers, Consumer<Response> responder) {
         writer.submit(
+                requestEpoch,
                 draft -> {
+                    if (draft.getBase().getCluster().isDraining() && !blockers.isEmpty()) {
+                        throw new ArcstoreException(ErrorCode.RESUME_REFUSED, "the resume has blockers: " + blockers);
+                    }
                     openFences(draft, checked.getEpoch());
                     supersedeIfCurrent(draft, requestEpoch);
                 },
@@ -240,7 +251,9 @@ final class DrainProtocol {
                 errorResponse -> responder.accept(
                         errorResponse.code() == ErrorCode.RESUME_REFUSED
                                 ? new ControllerResponse.ResumeRefused(
-                                        List.of(new Blocker(host.getNodeId(), errorResponse.message())))
+                                        blockers.isEmpty()
+                                                ? List.of(new Blocker(host.getNodeId(), errorResponse.message()))
+                                                : blockers)
                                 : errorResponse));
     }
 
@@ -275,7 +288,10 @@ final class DrainProtocol {
                 pendingArcIds);
     }
 
-    private record ResumeCheck(List<Blocker> blockers, boolean isEveryMemberCurrent) {}
+    private record ResumeCheck(
+            List<Blocker> blockers, boolean isEveryMemberCurrent, long epoch, Set<Long> currentArcIds) {
+        static final ResumeCheck NONE = new ResumeCheck(List.of(), false, 0, Set.of());
+    }
 
     private record Waiter(long deadlineNanos, Consumer<Response> responder) {}
 }

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** Ends what waits for a member that is down or gone: moves to it, and its removal. */
+/** Ends what waits for a member that is down, damaged or gone: moves to it, and its removal. */
 final class MemberCleanup {
     /** Longer than a restart, which must not cancel the moves to the restarting node. */
     static final long MOVE_TARGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -38,6 +38,18 @@ final class MemberCleanup {
                 Placement row = draft.getRow(committedRow.arc().id());
                 if (isMoveBlocked(row, downNodeIds)) {
                     draft.requestMove(row.arc().id(), row.arc().owners());
+                }
+            }
+        }
+    }
+
+    /** Withdraws a pending move that would leave an arc only its damaged replicas. It is planned again after their repair. */
+    void supersedeMovesToDamagedReplicas(TopologyDraft draft) {
+        for (long arcId : reports.findDamagedArcIds()) {
+            if (draft.getBase().findPlacement(arcId) != null && !draft.isFull()) {
+                Placement row = draft.getRow(arcId);
+                if (reports.dropsLastIntactOwner(row.arc(), row.getTargetOwners())) {
+                    draft.requestMove(arcId, row.arc().owners());
                 }
             }
         }

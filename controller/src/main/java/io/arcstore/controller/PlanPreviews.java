@@ -65,9 +65,8 @@ final class PlanPreviews {
             host.getScheduler().schedule(RETRY_DELAY_NANOS, () -> planWhenReported(change, responder));
             return;
         }
-        PlanTask task = new PlanTask(
+        PlanTask task = rebalancer.createPlanTask(
                 draft.getBase().apply(draft.toDelta()),
-                reports,
                 change instanceof ReplaceNode replacement ? List.of(replacement) : List.of());
         host.compute(() -> createPreview(draft.getBase().getEpoch(), task.computePlan(null)), responder::accept);
     }

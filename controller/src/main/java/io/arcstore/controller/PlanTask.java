@@ -31,7 +31,7 @@ final class PlanTask {
     private final Set<String> failedNodeIds = new HashSet<>();
     private final Set<String> unreachableNodeIds = new HashSet<>();
 
-    PlanTask(Topology topology, ReportTable reports, List<ReplaceNode> replacements) {
+    PlanTask(Topology topology, ReportTable reports, RebuildPolicy rebuildPolicy, List<ReplaceNode> replacements) {
         this.topology = topology;
         this.arcEntries = reports.copyArcEntries();
         this.replacements = List.copyOf(replacements);
@@ -41,7 +41,7 @@ final class PlanTask {
                 long byteCount = report.diskSpace().capacityBytes();
                 capacityBytes.put(member.id(), byteCount & (-Long.highestOneBit(byteCount) >> CAPACITY_PRECISION_BITS));
             }
-            if (reports.isFailed(member.id(), topology)) {
+            if (rebuildPolicy.isFailed(member.id())) {
                 failedNodeIds.add(member.id());
             } else if (reports.isDown(member.id(), 0)) {
                 unreachableNodeIds.add(member.id());

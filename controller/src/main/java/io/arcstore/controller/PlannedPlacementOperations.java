@@ -27,7 +27,7 @@ final class PlannedPlacementOperations {
 
     /** Adds placement operations until {@code draft} is full, and returns whether none is left. */
     boolean addTo(TopologyDraft draft) {
-        if (draft.getBase().getCluster().updatedEpoch() != planned.getCluster().updatedEpoch()) {
+        if (!TopologyDraft.isEquivalent(draft.getBase().getCluster(), planned.getCluster())) {
             return true;
         }
         while (!draft.isFull()) {
@@ -46,7 +46,8 @@ final class PlannedPlacementOperations {
     }
 
     private void requestMove(TopologyDraft draft, Plan.OwnerChange move) {
-        if (acceptsOperation(draft.getRow(move.arcId()))) {
+        Placement row = draft.getRow(move.arcId());
+        if (acceptsOperation(row) && !reports.dropsLastIntactOwner(row.arc(), move.targetOwners())) {
             draft.requestMove(move.arcId(), move.targetOwners());
         }
     }

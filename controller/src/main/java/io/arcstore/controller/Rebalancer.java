@@ -30,7 +30,12 @@ final class Rebalancer {
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     /** Nodes that join within this time of each other share one plan, which moves no replica twice. */
-    private static final long JOIN_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MIN_JOIN_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A large cluster grows by many machines, and its limit of peers makes a second plan move replicas between the old nodes. */
+    private static final long JOIN_WINDOW_PER_MEMBER_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+    private static final long MAX_JOIN_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** Sizes are reported at different times, so a burst of writes looks like an imbalance for a few reports. */
     private static final long MIN_IMBALANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -40,12 +45,10 @@ final class Rebalancer {
 
     private final ControllerHost host;
     private final ReportTable reports;
+    private final RebuildPolicy rebuildPolicy;
 
     /** Only a preference, which a failover may lose: without it the emptiest nodes receive the replicas. */
     private final List<ControllerRequest.ReplaceNode> replacements = new ArrayList<>();
-
-    /** Stands in for {@link ClusterState#joiningNodeIds} until the upgrade is finalized. A failover loses it. */
-    private final Set<String> unrecordedJoiningNodeIds = new HashSet<>();
 
     private @Nullable PlannedPlacementOperations operations;
     private PlanTask.@Nullable Result lastResult;
@@ -54,33 +57,33 @@ final class Rebalancer {
     private long lastBalancedNanos;
     private long lastExactNanos;
 
-    /** The last change of the cluster state after which a plan found nothing left to do. */
-    private long completedClusterEpoch;
+    /** The cluster state in which a plan found nothing left to do, until that state changes. */
+    private @Nullable ClusterState completedCluster;
 
-    Rebalancer(ControllerHost host, ReportTable reports) {
+    Rebalancer(ControllerHost host, ReportTable reports, RebuildPolicy rebuildPolicy) {
         this.host = host;
         this.reports = reports;
+        this.rebuildPolicy = rebuildPolicy;
         nextPlanNanos = host.getScheduler().getNanos();
         lastBalancedNanos = nextPlanNanos;
         lastExactNanos = nextPlanNanos;
     }
 
     void onMemberChange(ControllerRequest.MemberChange change, TopologyDraft draft) {
-        nextPlanNanos = getNanos() + (change instanceof ControllerRequest.AddNodes ? JOIN_WINDOW_NANOS : 0);
+        long joinWindowNanos = Math.clamp(
+                draft.getBase().getCluster().members().size() * JOIN_WINDOW_PER_MEMBER_NANOS,
+                MIN_JOIN_WINDOW_NANOS,
+                MAX_JOIN_WINDOW_NANOS);
+        nextPlanNanos = getNanos() + (change instanceof ControllerRequest.AddNodes ? joinWindowNanos : 0);
         if (change instanceof ControllerRequest.ReplaceNode replacement) {
             replacements.removeIf(earlier -> earlier.oldNodeId().equals(replacement.oldNodeId())
                     || host.getTopology().findMember(earlier.oldNodeId()) == null);
             replacements.add(replacement);
         }
-        if (!host.getTopology().getCluster().canRecordJoiningNodes()) {
-            draft.getCluster().members().stream()
-                    .filter(draft::isAddedOrReweighted)
-                    .forEach(member -> unrecordedJoiningNodeIds.add(member.id()));
-        }
     }
 
     /**
-     * Returns the members that have been down for the rebuild delay, and the silent ones that no arc involves, since a
+     * Returns the members that have failed, and the silent ones that no arc involves, since a
      * failover restarts that delay. A joining member has time to send its first report.
      */
     Set<String> findFailedNodeIds() {
@@ -92,23 +95,26 @@ final class Rebalancer {
                 .collect(Collectors.toCollection(HashSet::new));
         topology.getPlacements().stream()
                 .flatMap(row -> row.getInvolvedNodes().stream())
-                .filter(nodeId -> !reports.isFailed(nodeId, topology))
+                .filter(nodeId -> !rebuildPolicy.isFailed(nodeId))
                 .forEach(nodeIds::remove);
         return nodeIds;
     }
 
     /** Adds the next placement operations of the current plan to {@code draft}, or starts the next plan when it is due. */
     void addOperations(TopologyDraft draft) {
-        if (draft.getBase().getCluster().updatedEpoch() == completedClusterEpoch) {
+        if (completedCluster != null
+                && !TopologyDraft.isEquivalent(draft.getBase().getCluster(), completedCluster)) {
+            completedCluster = null;
+        }
+        if (completedCluster != null) {
             draft.setRebalancing(false);
-            unrecordedJoiningNodeIds.clear();
         }
         if (operations != null) {
             operations = operations.addTo(draft) ? null : operations;
         } else if (!isPlanning && getNanos() - nextPlanNanos >= 0 && reports.isEveryMemberKnown(0)) {
             isPlanning = true;
             long startNanos = getNanos();
-            PlanTask task = new PlanTask(draft.getBase(), reports, replacements);
+            PlanTask task = createPlanTask(draft.getBase(), replacements);
             PlanTask.Result previous = lastResult;
             host.compute(() -> task.computePlan(previous), result -> {
                 lastResult = result;
@@ -117,6 +123,10 @@ final class Rebalancer {
                 acceptPlan(result);
             });
         }
+    }
+
+    PlanTask createPlanTask(Topology topology, List<ControllerRequest.ReplaceNode> plannedReplacements) {
+        return new PlanTask(topology, reports, rebuildPolicy, plannedReplacements);
     }
 
     private void delayNextPlan(ClusterState cluster, long durationNanos) {
@@ -150,12 +160,12 @@ final class Rebalancer {
                 && !result.hasPendingOperations()
                 && result.input().avoidedNodeIds().stream().noneMatch(nodeId -> isJoining(result.topology(), nodeId))
                 && reports.isEveryMemberKnown(MemberCleanup.MOVE_TARGET_TIMEOUT_NANOS)) {
-            completedClusterEpoch = cluster.updatedEpoch();
+            completedCluster = cluster;
         }
     }
 
     private boolean isJoining(Topology topology, String nodeId) {
-        return (topology.getCluster().joiningNodeIds().contains(nodeId) || unrecordedJoiningNodeIds.contains(nodeId))
+        return topology.getCluster().joiningNodeIds().contains(nodeId)
                 && !topology.getMember(nodeId).isLeaving();
     }
 

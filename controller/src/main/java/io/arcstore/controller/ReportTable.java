@@ -13,9 +13,12 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,11 @@ final class ReportTable {
     private final Map<Long, ArcEntry> arcs = new HashMap<>();
     private final Map<Long, ReplicaStatus> unfoldedDescriptors = new TreeMap<>();
     private final UnplacedArcs unplacedArcs = new UnplacedArcs();
+
+    private int replicationFactor;
+
+    /** Only a later report shows that a replica is still intact after the command has verified it. */
+    private long factorChangeNanos;
 
     ReportTable(ControllerHost host) {
         this.host = host;
@@ -115,6 +123,15 @@ final class ReportTable {
         return new ArrayList<>(arcs.values());
     }
 
+    /** Returns the arcs with a damaged replica in the last report of any member. */
+    Set<Long> findDamagedArcIds() {
+        return nodes.values().stream()
+                .map(NodeEntry::report)
+                .filter(Objects::nonNull)
+                .flatMap(report -> report.damagedArcIds().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     /** Returns the last report of a member, however old. */
     @Nullable
     NodeReport findReport(String nodeId) {
@@ -124,6 +141,16 @@ final class ReportTable {
     boolean isReachable(String nodeId) {
         NodeEntry entry = getNodeEntry(nodeId);
         return entry.report() != null && isRecent(entry.heardNanos());
+    }
+
+    /**
+     * Returns whether a move of {@code arc} to {@code targetOwners} only drops owners, and keeps none that is known to be intact. A new owner
+     * would get an intact copy.
+     */
+    boolean dropsLastIntactOwner(Arc arc, List<String> targetOwners) {
+        return targetOwners.size() < arc.owners().size()
+                && arc.owners().containsAll(targetOwners)
+                && targetOwners.stream().noneMatch(nodeId -> isIntact(nodeId, arc.id()));
     }
 
     /** Returns the time since the last report of a member, or without one, since this table first knew the member. */
@@ -137,12 +164,6 @@ final class ReportTable {
         return getSilenceNanos(nodeId) > Math.max(minSilenceNanos, StatusReporter.getMaxReportAgeNanos(host));
     }
 
-    /** Returns whether a member has been down for the rebuild delay of {@code topology}. */
-    boolean isFailed(String nodeId, Topology topology) {
-        return isDown(
-                nodeId, TimeUnit.MILLISECONDS.toNanos(topology.getSettings().rebuildDelayMillis()));
-    }
-
     /** Returns whether every member has either reported or been down for {@code minSilenceNanos}. */
     boolean isEveryMemberKnown(long minSilenceNanos) {
         return host.getTopology().getCluster().members().stream()
@@ -151,6 +172,10 @@ final class ReportTable {
 
     /** Starts the timers of new members, and drops the entries of removed ones. */
     void updateMembers(Topology topology) {
+        if (replicationFactor != topology.getSettings().replicationFactor()) {
+            replicationFactor = topology.getSettings().replicationFactor();
+            factorChangeNanos = getNanos();
+        }
         for (Member member : topology.getCluster().members()) {
             getNodeEntry(member.id());
         }
@@ -171,6 +196,14 @@ final class ReportTable {
         }
         replica.lastSplitChildren().forEach(unplacedArcs::addArc);
         return unplacedArcs.findDescendants(row.arc().extent(), replica.arc().extent());
+    }
+
+    private boolean isIntact(String nodeId, long arcId) {
+        NodeReport report = findReport(nodeId);
+        return report != null
+                && isReachable(nodeId)
+                && getNodeEntry(nodeId).heardNanos() - factorChangeNanos > 0
+                && !report.damagedArcIds().contains(arcId);
     }
 
     private NodeEntry getNodeEntry(String nodeId) {

@@ -52,25 +52,22 @@ final class SplitPlacementOperations {
         }
     }
 
+    /** Throws {@link ArcstoreException} if {@code request} cannot be met. */
     Response advanceRequest(ControllerRequest.SplitRoot request) {
         Topology topology = host.getTopology();
-        try {
-            RequestedSplit split = new RequestedSplit(topology, request.coordinate(), this::addRequestedProposal);
-            boolean isComplete = switch (request.layout()) {
-                case ControllerRequest.Stripes stripes -> split.advanceToStripes(stripes.count());
-                case ControllerRequest.Boundaries boundaries -> split.advanceToBoundaries(boundaries.children());
-                case ControllerRequest.EqualPartitions partitions ->
-                    split.advanceToPartitions(partitions.count(), this::findReport, splitter);
-            };
-            if (!isComplete && !hasRoomForRequest()) {
-                throw AdminEdits.createRefusal("cannot split " + request.coordinate() + ": the cluster has "
-                        + topology.getPlacements().size() + " arcs, which is too close to the limit of "
-                        + ArcLimit.MAX_REPLICAS_PER_NODE + " replicas on one node; add nodes first");
-            }
-            return new ControllerResponse.SplitProgress(topology.getEpoch(), isComplete);
-        } catch (ArcstoreException refusal) {
-            return TopologyWriter.toRefusal(refusal);
+        RequestedSplit split = new RequestedSplit(topology, request.coordinate(), this::addRequestedProposal);
+        boolean isComplete = switch (request.layout()) {
+            case ControllerRequest.Stripes stripes -> split.advanceToStripes(stripes.count());
+            case ControllerRequest.Boundaries boundaries -> split.advanceToBoundaries(boundaries.children());
+            case ControllerRequest.EqualPartitions partitions ->
+                split.advanceToPartitions(partitions.count(), this::findReport, splitter);
+        };
+        if (!isComplete && !hasRoomForRequest()) {
+            throw AdminEdits.createRefusal("cannot split " + request.coordinate() + ": the cluster has "
+                    + topology.getPlacements().size() + " arcs, which is too close to the limit of "
+                    + ArcLimit.MAX_REPLICAS_PER_NODE + " replicas on one node; add nodes first");
         }
+        return new ControllerResponse.SplitProgress(topology.getEpoch(), isComplete);
     }
 
     ControllerResponse.RootRanking rankRoots() {

@@ -75,8 +75,12 @@ public final class StatusReporter {
                         : isPeriodic && isLeaderlessAndUnplaced(replica))
                 .map(this::omitKnownChildArcs)
                 .toList();
-        NodeReport report =
-                new NodeReport(status.backlogRecords(), status.replicas().size(), ledArcs, status.diskSpace());
+        List<Long> damagedArcIds = status.replicas().stream()
+                .filter(ReplicaStatus::isDamaged)
+                .map(replica -> replica.arc().id())
+                .toList();
+        NodeReport report = new NodeReport(
+                status.backlogRecords(), status.replicas().size(), ledArcs, status.diskSpace(), damagedArcIds);
         relay.sendOwnReport(new EncodedReport(
                 status.nodeId(), isPeriodic, 0, Codec.of(NodeReport.class).encode(report)));
     }

@@ -16,15 +16,14 @@ import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.planner.ArcLimit;
+import io.arcstore.protocol.ControllerRequest;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The next epoch while it is being edited. Every edit of a row keeps the invariants of {@link Placement}. */
 final class TopologyDraft {
@@ -33,31 +32,14 @@ final class TopologyDraft {
 
     private final Topology base;
     private final Map<Long, Placement> changedRows = new TreeMap<>();
-    private ClusterSettings settings;
-    private List<Member> members;
-    private List<String> removedNodeIds;
-    private List<String> removedAddresses;
-    private final Set<String> drainedNodeIds;
-    private boolean isRebalancing;
-    private List<String> joiningNodeIds;
-    private List<AccessToken> tokens;
-    private @Nullable ClusterVersion version;
+    private final ClusterState.Builder cluster;
     private long nextArcId;
     private long spareArcCount;
     private boolean supersedesEarlierRequests;
 
     TopologyDraft(Topology base) {
         this.base = base;
-        ClusterState cluster = base.getCluster();
-        settings = cluster.settings();
-        members = cluster.members();
-        removedNodeIds = cluster.removedNodeIds();
-        removedAddresses = cluster.removedAddresses();
-        drainedNodeIds = new LinkedHashSet<>(cluster.drainedNodeIds());
-        isRebalancing = cluster.isRebalancing();
-        joiningNodeIds = cluster.joiningNodeIds();
-        tokens = cluster.tokens();
-        version = cluster.version();
+        cluster = new ClusterState.Builder(base.getCluster());
     }
 
     /** Returns the topology without the edits. */
@@ -93,13 +75,20 @@ final class TopologyDraft {
 
     /** Returns the cluster state with the edits. */
     ClusterState getCluster() {
-        return createCluster(getEpoch());
+        return cluster.build().withUpdatedEpoch(getEpoch());
     }
 
     /** Throws CONDITION_FAILED if this draft has an effect and the cluster state has changed after {@code requestEpoch}. */
     void requireCurrentRequest(long requestEpoch) {
-        if (!isEmpty() && base.getCluster().updatedEpoch() > requestEpoch) {
-            throw createStaleRequestError(base, requestEpoch);
+        if (!isEmpty()) {
+            requireCurrentEpoch(base, requestEpoch);
+        }
+    }
+
+    /** Throws CONDITION_FAILED if the request names an epoch, and the cluster state of {@code topology} has changed after it. */
+    static void requireCurrentEpoch(Topology topology, long requestEpoch) {
+        if (requestEpoch != ControllerRequest.ANY_EPOCH && topology.getCluster().updatedEpoch() > requestEpoch) {
+            throw createStaleRequestError(topology, requestEpoch);
         }
     }
 
@@ -116,21 +105,25 @@ final class TopologyDraft {
                         + topology.getCluster().updatedEpoch());
     }
 
+    /** Applies {@code edit} to components of the cluster state on which no other depends. */
+    void editCluster(Consumer<ClusterState.Builder> edit) {
+        edit.accept(cluster);
+    }
+
     void setSettings(ClusterSettings newSettings) {
-        settings = newSettings;
+        cluster.settings = newSettings;
     }
 
     /** Replaces the members, which leaves a backlog until the planner has dealt with the difference. */
     void setMembers(List<Member> newMembers) {
-        isRebalancing |= !newMembers.equals(members);
-        if (base.getCluster().canRecordJoiningNodes()) {
-            joiningNodeIds = newMembers.stream()
-                    .filter(member -> !member.isLeaving())
-                    .filter(member -> joiningNodeIds.contains(member.id()) || isAddedOrReweighted(member))
-                    .map(Member::id)
-                    .toList();
-        }
-        members = List.copyOf(newMembers);
+        cluster.isRebalancing |= !newMembers.equals(cluster.members);
+
+        cluster.joiningNodeIds = newMembers.stream()
+                .filter(member -> !member.isLeaving())
+                .filter(member -> cluster.joiningNodeIds.contains(member.id()) || isAddedOrReweighted(member))
+                .map(Member::id)
+                .toList();
+        cluster.members = List.copyOf(newMembers);
     }
 
     /** Returns whether the base topology lacks {@code member} or has it with another weight. */
@@ -140,47 +133,49 @@ final class TopologyDraft {
     }
 
     void setTokens(List<AccessToken> newTokens) {
-        tokens = List.copyOf(newTokens);
+        cluster.tokens = List.copyOf(newTokens);
     }
 
     /** Never lowers a version, so a delayed finalization cannot undo a later one. */
     void raiseVersion(ClusterVersion target) {
         ClusterVersion current = base.getCluster().getVersion();
-        version = new ClusterVersion(
+        cluster.version = new ClusterVersion(
                 Math.max(current.enabled(), target.enabled()), Math.max(current.required(), target.required()));
     }
 
     void setRebalancing(boolean newIsRebalancing) {
-        isRebalancing = newIsRebalancing;
-        if (!isRebalancing) {
-            joiningNodeIds = List.of();
+        cluster.isRebalancing = newIsRebalancing;
+        if (!cluster.isRebalancing) {
+            cluster.joiningNodeIds = List.of();
         }
     }
 
     void banMember(String nodeId) {
-        removedAddresses = Stream.concat(
-                        removedAddresses.stream(),
-                        members.stream()
+        cluster.removedAddresses = Stream.concat(
+                        cluster.removedAddresses.stream(),
+                        cluster.members.stream()
                                 .filter(member -> member.id().equals(nodeId))
                                 .map(Member::address))
                 .toList();
-        members = members.stream().filter(member -> !member.id().equals(nodeId)).toList();
-        removedNodeIds = joinDistinct(removedNodeIds, List.of(nodeId));
+        cluster.members = cluster.members.stream()
+                .filter(member -> !member.id().equals(nodeId))
+                .toList();
+        cluster.removedNodeIds = joinDistinct(cluster.removedNodeIds, List.of(nodeId));
     }
 
     void addDrainedNodes(List<String> nodeIds) {
-        drainedNodeIds.addAll(nodeIds);
+        cluster.drainedNodeIds = joinDistinct(cluster.drainedNodeIds, nodeIds);
     }
 
     void clearDrainedNodes() {
-        drainedNodeIds.clear();
+        cluster.drainedNodeIds = List.of();
     }
 
     /** Returns whether the drain state asks for the opposite of the fence that {@code row} has requested. */
     boolean needsFenceChange(Placement row) {
         return row.getTargetFence().isClosed()
-                ? drainedNodeIds.isEmpty()
-                : !drainedNodeIds.isEmpty() && requiresFence(row.arc().id(), row.getInvolvedNodes());
+                ? cluster.drainedNodeIds.isEmpty()
+                : !cluster.drainedNodeIds.isEmpty() && requiresFence(row.arc().id(), row.getInvolvedNodes());
     }
 
     /**
@@ -280,31 +275,21 @@ final class TopologyDraft {
 
     /** Returns whether an arc with replicas on {@code nodeIds} must refuse writes. */
     private boolean requiresFence(long arcId, List<String> nodeIds) {
-        return arcId != Arc.CONTROLLER_ID && !Collections.disjoint(drainedNodeIds, nodeIds);
+        return arcId != Arc.CONTROLLER_ID && !Collections.disjoint(cluster.drainedNodeIds, nodeIds);
     }
 
     private void putRow(Placement row) {
         changedRows.put(row.arc().id(), row);
     }
 
-    private boolean isClusterChanged() {
-        return supersedesEarlierRequests
-                || !createCluster(base.getCluster().updatedEpoch()).equals(base.getCluster());
+    /** Returns whether two states differ at most in their epochs, as they do after a request that was refused or had no effect. */
+    static boolean isEquivalent(ClusterState first, ClusterState second) {
+        return first.updatedEpoch() == second.updatedEpoch()
+                || first.withUpdatedEpoch(second.updatedEpoch()).equals(second);
     }
 
-    private ClusterState createCluster(long updatedEpoch) {
-        return new ClusterState(
-                updatedEpoch,
-                settings,
-                members,
-                removedNodeIds,
-                List.copyOf(drainedNodeIds),
-                isRebalancing,
-                tokens,
-                version,
-                base.getCluster().recoveries(),
-                removedAddresses,
-                joiningNodeIds);
+    private boolean isClusterChanged() {
+        return supersedesEarlierRequests || !cluster.build().equals(base.getCluster());
     }
 
     private static List<String> joinDistinct(List<String> first, List<String> second) {

@@ -37,15 +37,33 @@ final class TopologyWriter {
     /**
      * Queues an edit, which may refuse by throwing {@link ArcstoreException}. An edit that changes nothing still commits
      * an epoch: only that proves that this node has the latest topology, and that no earlier commit will land later.
+     *
+     * <p>A refusal is reported only once the cluster state has changed after {@code requestEpoch}, so that no other copy of the request
+     * takes effect later. If the commit of that change is not confirmed, the outcome is unknown.
      */
-    void submit(Consumer<TopologyDraft> edit, LongConsumer onCommitted, Consumer<Response.ErrorResponse> onFailed) {
+    void submit(
+            long requestEpoch,
+            Consumer<TopologyDraft> edit,
+            LongConsumer onCommitted,
+            Consumer<Response.ErrorResponse> onFailed) {
         if (queue.size() >= MAX_QUEUED_EDITS) {
             onFailed.accept(Response.ErrorResponse.of(
                     ErrorCode.OVERLOADED, "the controller has " + queue.size() + " topology changes queued"));
             return;
         }
-        queue.add(new QueuedEdit(edit, onCommitted, onFailed));
+        queue.add(new QueuedEdit(requestEpoch, edit, onCommitted, onFailed));
         commitQueuedEdits();
+    }
+
+    /** Reports {@code refusal} in the way that {@link #submit} reports that of an edit. */
+    void submitRefusal(long requestEpoch, ArcstoreException refusal, Consumer<Response.ErrorResponse> onFailed) {
+        submit(
+                requestEpoch,
+                _ -> {
+                    throw refusal;
+                },
+                _ -> {},
+                onFailed);
     }
 
     /** Commits a draft of the latest topology while the writer is idle. Its author repeats what did not commit. */
@@ -77,11 +95,22 @@ final class TopologyWriter {
             try {
                 draft = createDraft(queued.edit());
             } catch (ArcstoreException errorResponse) {
-                queued.onFailed().accept(toRefusal(errorResponse));
+                refuseEdit(queued, toRefusal(errorResponse));
                 continue;
             }
             commit(draft, queued.onCommitted(), queued.onFailed());
         }
+    }
+
+    private void refuseEdit(QueuedEdit queued, Response.ErrorResponse refusal) {
+        boolean isRetried = refusal.code() == ErrorCode.NOT_OWNER || refusal.code() == ErrorCode.UNAVAILABLE;
+        if (isRetried || host.getTopology().getCluster().updatedEpoch() > queued.requestEpoch()) {
+            queued.onFailed().accept(refusal);
+            return;
+        }
+        TopologyDraft draft = new TopologyDraft(host.getTopology());
+        draft.supersedeEarlierRequests();
+        commit(draft, _ -> queued.onFailed().accept(refusal), queued.onFailed());
     }
 
     private void commit(TopologyDraft draft, LongConsumer onCommitted, Consumer<Response.ErrorResponse> onFailed) {
@@ -99,5 +128,8 @@ final class TopologyWriter {
     }
 
     private record QueuedEdit(
-            Consumer<TopologyDraft> edit, LongConsumer onCommitted, Consumer<Response.ErrorResponse> onFailed) {}
+            long requestEpoch,
+            Consumer<TopologyDraft> edit,
+            LongConsumer onCommitted,
+            Consumer<Response.ErrorResponse> onFailed) {}
 }

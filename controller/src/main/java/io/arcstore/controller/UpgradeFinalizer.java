@@ -1,9 +1,11 @@
 package io.arcstore.controller;
 
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Response;
 import java.util.Collection;
@@ -24,6 +26,9 @@ import java.util.function.LongConsumer;
  *
  * <p>A leaving member that is down and does not answer counts as removed, because its removal can wait for a salvage, which
  * needs the finalization. If it starts again on an older release, its peers refuse its connections.
+ *
+ * <p>Each commit requires that the cluster state has not changed since the epoch of the request, or since the previous commit of the same copy.
+ * So the copies of a request can rely on different epochs, and every refusal commits a change that voids them all.
  */
 record UpgradeFinalizer(
         ControllerHost host,
@@ -32,24 +37,26 @@ record UpgradeFinalizer(
         ReportTable reports,
         Release release,
         Consumer<Response> responder) {
+    private static final long EPOCH_OF_ALL_COPIES = Long.MAX_VALUE;
     private static final int MAX_POLL_COUNT = 20;
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    void start() {
+    void start(long requestEpoch) {
         if (host.getTopology().getCluster().getVersion().enabled() == release.formatVersion()) {
-            enableVersion();
+            enableVersion(requestEpoch);
         } else {
-            pollMembers(1);
+            pollMembers(requestEpoch, 1);
         }
     }
 
-    private void pollMembers(int pollCount) {
+    private void pollMembers(long requestEpoch, int pollCount) {
         Topology topology = host.getTopology();
         statusRelay.pollMembers(
-                topology, 0, Function.identity(), statuses -> onStatuses(topology, statuses, pollCount));
+                topology, 0, Function.identity(), statuses -> onStatuses(topology, statuses, requestEpoch, pollCount));
     }
 
-    private void onStatuses(Topology topology, Collection<Response.NodeStatus> statuses, int pollCount) {
+    private void onStatuses(
+            Topology topology, Collection<Response.NodeStatus> statuses, long requestEpoch, int pollCount) {
         Collection<String> blockers = findBlockers(topology, statuses);
         List<String> unsynced = statuses.stream()
                 .filter(status -> status.durableRequiredVersion() < release.formatVersion())
@@ -58,13 +65,17 @@ record UpgradeFinalizer(
         if (!blockers.isEmpty()) {
             refuseRequest(blockers);
         } else if (unsynced.isEmpty()) {
-            enableVersion();
+            enableVersion(requestEpoch);
         } else if (pollCount == MAX_POLL_COUNT) {
             refuseRequest(unsynced);
         } else if (topology.getCluster().getVersion().required() < release.formatVersion()) {
-            commitVersion(new ClusterVersion(0, release.formatVersion()), _ -> schedulePoll(pollCount + 1));
+            commitVersion(
+                    requestEpoch,
+                    new ClusterVersion(0, release.formatVersion()),
+                    epoch -> schedulePoll(
+                            requestEpoch == ControllerRequest.ANY_EPOCH ? requestEpoch : epoch, pollCount + 1));
         } else {
-            schedulePoll(pollCount + 1);
+            schedulePoll(requestEpoch, pollCount + 1);
         }
     }
 
@@ -75,7 +86,7 @@ record UpgradeFinalizer(
                 .forEach(member -> blockers.put(member.id(), "node " + member.id() + " is unreachable"));
         for (Response.NodeStatus status : statuses) {
             Release running = status.release();
-            if (running != null && running.formatVersion() == release.formatVersion()) {
+            if (running != null && running.formatVersion() == Release.toProtocolVersion(release.formatVersion())) {
                 blockers.remove(status.nodeId());
             } else if (running != null) {
                 blockers.put(status.nodeId(), "node " + status.nodeId() + " runs release " + running.version());
@@ -84,25 +95,55 @@ record UpgradeFinalizer(
         return blockers.values();
     }
 
-    private void schedulePoll(int pollCount) {
-        host.getScheduler().schedule(POLL_INTERVAL_NANOS, () -> pollMembers(pollCount));
+    private void schedulePoll(long requestEpoch, int pollCount) {
+        host.getScheduler().schedule(POLL_INTERVAL_NANOS, () -> pollMembers(requestEpoch, pollCount));
     }
 
-    private void enableVersion() {
-        commitVersion(ClusterVersion.of(release), epoch -> responder.accept(new ControllerResponse.Committed(epoch)));
+    private void enableVersion(long requestEpoch) {
+        commitVersion(requestEpoch, ClusterVersion.of(release), this::reportSuccess);
     }
 
-    private void commitVersion(ClusterVersion version, LongConsumer onCommitted) {
-        writer.submit(draft -> draft.raiseVersion(version), onCommitted, responder::accept);
+    private void commitVersion(long requestEpoch, ClusterVersion version, LongConsumer onCommitted) {
+        writer.submit(
+                EPOCH_OF_ALL_COPIES,
+                draft -> {
+                    if (draft.getBase().getCluster().getVersion().enabled() != release.formatVersion()) {
+                        TopologyDraft.requireCurrentEpoch(draft.getBase(), requestEpoch);
+                    }
+                    draft.raiseVersion(version);
+                },
+                onCommitted,
+                responder::accept);
     }
 
+    /** Succeeds instead if another copy has completed the finalization. */
     private void refuseRequest(Collection<String> reasons) {
-        ClusterVersion version = host.getTopology().getCluster().getVersion();
-        responder.accept(Response.ErrorResponse.of(
+        writer.submit(
+                EPOCH_OF_ALL_COPIES,
+                draft -> {
+                    ClusterVersion version = draft.getBase().getCluster().getVersion();
+                    if (version.enabled() != release.formatVersion()) {
+                        throw createRefusal(version, reasons);
+                    }
+                },
+                this::reportSuccess,
+                error -> responder.accept(
+                        error.code() == ErrorCode.CONDITION_FAILED
+                                ? new Response.ErrorResponse(
+                                        error.code(), error.message(), /* isFinal= */ true, 0, 0, null, List.of())
+                                : error));
+    }
+
+    private void reportSuccess(long epoch) {
+        responder.accept(new ControllerResponse.Committed(epoch));
+    }
+
+    private ArcstoreException createRefusal(ClusterVersion version, Collection<String> reasons) {
+        return new ArcstoreException(
                 ErrorCode.CONDITION_FAILED,
                 "cannot finalize the upgrade to release " + release.version() + ": " + String.join("; ", reasons)
                         + (version.required() > version.enabled()
                                 ? ". Nodes can no longer be rolled back; repeat this command"
-                                : "")));
+                                : ""));
     }
 }

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 record ZoneSeparation(int zoneCount, int replicasPerZone) {
     private static final String REFUSAL_ADVICE =
             "; add a running node to the zone first, or, to remove a whole zone, stop its"
-                    + " nodes and repeat the command once the rebuild delay has passed and their replicas are rebuilt";
+                    + " nodes, run 'arcstore cluster rebuild --zone' or, for a single node, wait for the rebuild delay, and repeat the command";
 
     /**
      * Throws INVALID_REQUEST if the change from {@code before} to {@code after} reduces the separation that the members

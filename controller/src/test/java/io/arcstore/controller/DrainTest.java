@@ -122,7 +122,9 @@ class DrainTest {
                 cluster.call(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), List.of("n2", "n9")));
 
         assertThat(response).isEqualTo(Response.ErrorResponse.of(ErrorCode.INVALID_REQUEST, "unknown node n9"));
-        assertThat(cluster.getTopology().getEpoch()).isEqualTo(1);
+        assertThat(cluster.getTopology().getCluster().withUpdatedEpoch(1))
+                .isEqualTo(cluster.history.getFirst().getCluster());
+        assertThat(cluster.getTopology().getDeltaSince(1).placements()).isEmpty();
     }
 
     @Test
@@ -171,6 +173,22 @@ class DrainTest {
                 .singleElement()
                 .satisfies(blocker -> assertBlocker(blocker, "n1", "the epoch changed from " + checkedEpoch));
         assertThat(cluster.getTopology().getCluster().isDraining()).isTrue();
+    }
+
+    @Test
+    void resumeSucceedsAlthoughEveryPollMeetsATransferOfSomeLeadership() {
+        drain("n2");
+        cluster.isLeaderHidden = arcId -> arcId == 1 + cluster.getWallClockMillis() / 100 % 120;
+
+        assertResumeSucceeds();
+    }
+
+    @Test
+    void resumeIsRefusedWhileAnArcHasNoLeader() {
+        drain("n2");
+        cluster.isLeaderHidden = arcId -> arcId == 1;
+
+        assertThat(getResumeBlockers()).extracting(Blocker::node).containsExactly("n2", "n3", "n4");
     }
 
     @Test

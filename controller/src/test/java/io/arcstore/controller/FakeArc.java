@@ -9,6 +9,7 @@ import io.arcstore.model.Split;
 import io.arcstore.model.Usage;
 import io.arcstore.protocol.ReplicaStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -19,6 +20,7 @@ final class FakeArc {
     long movedBytes;
     boolean isStalled;
     boolean isLeaderless;
+    final Set<String> damagedNodes = new HashSet<>();
     private List<Arc> lastSplitChildren = List.of();
 
     FakeArc(Arc descriptor, Usage usage) {
@@ -54,11 +56,11 @@ final class FakeArc {
         return !isLeaderless && liveVoters.size() > descriptor.owners().size() / 2 ? liveVoters.getFirst() : null;
     }
 
-    ReplicaStatus getStatus(Set<String> downNodes) {
+    ReplicaStatus getStatus(String nodeId, Set<String> downNodes, boolean isLeaderHidden) {
         return new ReplicaStatus(
                 descriptor,
                 lastSplitChildren,
-                findLeader(downNodes),
+                isLeaderHidden ? null : findLeader(downNodes),
                 true,
                 usage,
                 true,
@@ -66,7 +68,7 @@ final class FakeArc {
                 List.of(),
                 0,
                 0,
-                false,
+                damagedNodes.contains(nodeId),
                 false,
                 false,
                 false,

@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -56,9 +57,14 @@ final class FakeCluster implements Scheduler {
 
     final Map<Long, FakeArc> arcs = new TreeMap<>();
     final List<Topology> history = new ArrayList<>();
+    /** Selects the arcs whose owners report no leader, as during a transfer of the leadership. */
+    LongPredicate isLeaderHidden = _ -> false;
+
     boolean isMigrationSuspended;
     /** The next commit takes effect but is reported as unconfirmed. */
     boolean isNextCommitUnconfirmed;
+
+    int lostStatusCallCount;
 
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::nanos).thenComparingLong(Task::sequence));
@@ -149,6 +155,10 @@ final class FakeCluster implements Scheduler {
                 .sum();
     }
 
+    int countZoneOutages() {
+        return controller.countZoneOutages();
+    }
+
     long getMovedBytes() {
         return arcs.values().stream().mapToLong(arc -> arc.movedBytes).sum();
     }
@@ -236,7 +246,7 @@ final class FakeCluster implements Scheduler {
                 0,
                 List.of(),
                 arcsByOwner.getOrDefault(nodeId, List.of()).stream()
-                        .map(arc -> arc.getStatus(downNodes))
+                        .map(arc -> arc.getStatus(nodeId, downNodes, isLeaderHidden.test(arc.descriptor.id())))
                         .toList(),
                 releases.getOrDefault(nodeId, Release.CURRENT),
                 unsyncedNodes.contains(nodeId)
@@ -320,7 +330,7 @@ final class FakeCluster implements Scheduler {
             schedule(STEP_NANOS / 2, () -> {
                 if (message instanceof PeerMessage.StatusQuery query) {
                     receiver.onQuery(nodeId, query);
-                } else {
+                } else if (!(message instanceof PeerMessage.TopologyQuery)) {
                     receiver.onBatch((PeerMessage.StatusBatch) message);
                 }
             });
@@ -329,6 +339,7 @@ final class FakeCluster implements Scheduler {
         @Override
         public void call(String calleeId, Request request, long timeoutNanos, Consumer<Response> callback) {
             if (downNodes.contains(calleeId) || downNodes.contains(nodeId)) {
+                lostStatusCallCount += request instanceof Request.GetNodeStatus ? 1 : 0;
                 timeOut(timeoutNanos, callback);
             } else if (disconnectedNodes.remove(calleeId)) {
                 timeOut(STEP_NANOS, callback);

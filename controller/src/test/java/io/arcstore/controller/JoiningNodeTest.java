@@ -3,16 +3,11 @@ package io.arcstore.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.arcstore.model.ClusterVersion;
-import io.arcstore.model.Topology;
-import io.arcstore.model.TopologyDelta;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
-import io.arcstore.protocol.wire.FormatVersions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a growth counts as complete while a member is down. */
 class JoiningNodeTest {
@@ -49,19 +44,6 @@ class JoiningNodeTest {
         cluster.runUntilBacklogIsZero();
 
         assertThat(cluster.getTopology().findMember("n7")).isNull();
-    }
-
-    @Test
-    @ExpectedFailure("backlog after the failover")
-    void growthBeforeTheFinalizationWaitsAcrossAFailover() {
-        undoFinalization();
-        cluster.downNodes.add("n7");
-        cluster.addNode("n7");
-        cluster.runForSeconds(10);
-        cluster.failOver();
-        cluster.runForSeconds(60);
-
-        assertThat(cluster.getBacklogRecords()).as("backlog after the failover").isPositive();
     }
 
     @Test
@@ -102,24 +84,6 @@ class JoiningNodeTest {
     }
 
     @Test
-    void growthBeforeTheFinalizationWaitsForAJoiningNodeWithoutRecordingIt() {
-        undoFinalization();
-        cluster.downNodes.add("n7");
-        cluster.addNode("n7");
-        cluster.runForSeconds(40);
-
-        assertThat(cluster.getBacklogRecords()).isPositive();
-        assertThat(cluster.history)
-                .allMatch(topology ->
-                        FormatVersions.isSupported(topology.getCluster(), ClusterVersion.INITIAL.enabled()));
-
-        cluster.downNodes.clear();
-        cluster.runUntilBacklogIsZero();
-
-        assertThat(cluster.getStoredBytes("n7")).isPositive();
-    }
-
-    @Test
     void nodeOfACompletedGrowthDoesNotDelayTheNextOne() {
         cluster.addNode("n7");
         cluster.runUntilBacklogIsZero();
@@ -144,11 +108,8 @@ class JoiningNodeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, true", "2, false", "0.5, true"})
-    void backlogIsZeroOnlyOnceAReweightedNodeThatWasDownHasItsShare(double weight, boolean isFinalized) {
-        if (!isFinalized) {
-            undoFinalization();
-        }
+    @ValueSource(doubles = {2, 0.5})
+    void backlogIsZeroOnlyOnceAReweightedNodeThatWasDownHasItsShare(double weight) {
         cluster.downNodes.add("n6");
         cluster.runForSeconds(20);
         cluster.changeMembers(new ControllerRequest.SetWeight("n6", weight));
@@ -159,17 +120,5 @@ class JoiningNodeTest {
 
         assertThat(cluster.getStoredBytes("n6"))
                 .isCloseTo((long) (6 * 60 * FakeCluster.ARC_BYTES * weight / (5 + weight)), withinPercentage(10));
-    }
-
-    private void undoFinalization() {
-        Topology initial = cluster.getTopology();
-        cluster.history.set(
-                0,
-                Topology.create(new TopologyDelta(
-                        initial.getClusterId(),
-                        0,
-                        initial.getEpoch(),
-                        initial.getCluster().withVersion(ClusterVersion.INITIAL),
-                        List.copyOf(initial.getPlacements()))));
     }
 }

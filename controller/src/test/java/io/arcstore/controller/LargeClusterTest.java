@@ -40,6 +40,25 @@ class LargeClusterTest {
     }
 
     @Test
+    void nodesThatJoinALargeClusterFiveSecondsApartShareOnePlan() {
+        FakeCluster cluster = new FakeCluster(240, 1);
+        cluster.runForSeconds(5);
+        List<String> newNodeIds =
+                IntStream.rangeClosed(241, 260).mapToObj(index -> "n" + index).toList();
+
+        newNodeIds.subList(0, 14).forEach(cluster::addNode);
+        cluster.runForSeconds(5);
+        newNodeIds.subList(14, 20).forEach(cluster::addNode);
+        cluster.runForSeconds(15);
+        cluster.runUntilBacklogIsZero();
+
+        assertThat(cluster.getMovedBytes())
+                .isPositive()
+                .isEqualTo(
+                        newNodeIds.stream().mapToLong(cluster::getStoredBytes).sum());
+    }
+
+    @Test
     void largeDrainSucceedsOnceEveryArcHasReportedAndCanBeResumedAtOnce() {
         FakeCluster cluster = new FakeCluster(6, 1, 32_000);
         List<String> nodeIds =

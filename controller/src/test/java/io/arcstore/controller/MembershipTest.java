@@ -115,10 +115,24 @@ class MembershipTest {
     @Test
     void loweringTheFactorJustAfterANodeDiedLeavesNoArcWaitingForIt() {
         cluster.runForSeconds(5);
-        cluster.arcs.values().forEach(arc -> arc.isStalled = true);
         cluster.downNodes.add("n2");
         cluster.call(new ControllerRequest.ChangeSettings(null, null, null, 1));
+
+        cluster.runUntilBacklogIsZero();
+
+        assertThat(cluster.history)
+                .flatExtracting(Topology::getPlacements)
+                .noneMatch(row -> row.getTargetOwners().equals(List.of("n2")));
+        assertThat(cluster.getStoredBytes("n2")).isZero();
+    }
+
+    @Test
+    void loweringTheFactorJustBeforeANodeDiesLeavesNoArcWaitingForIt() {
+        cluster.runForSeconds(5);
+        cluster.arcs.values().forEach(arc -> arc.isStalled = true);
+        cluster.call(new ControllerRequest.ChangeSettings(null, null, null, 1));
         cluster.runUntil(() -> countArcsTargetingOnly("n2") > 0);
+        cluster.downNodes.add("n2");
 
         cluster.runForSeconds(20);
 

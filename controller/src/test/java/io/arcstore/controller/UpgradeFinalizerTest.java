@@ -84,6 +84,39 @@ class UpgradeFinalizerTest {
         assertRefused(cluster.call(REQUEST), "node n5 is unreachable", "node n8 runs release");
     }
 
+    @Test
+    void refusalVoidsADelayedCopy() {
+        ControllerRequest request = createFencedRequest();
+        cluster.downNodes.add("n8");
+        assertRefused(cluster.call(request), "node n8 is unreachable");
+
+        cluster.downNodes.clear();
+        cluster.failOver();
+
+        assertRefused(cluster.call(request), "the request relies on epoch");
+        assertThat(getVersion()).isEqualTo(ClusterVersion.of(Release.CURRENT));
+        assertThat(cluster.call(createFencedRequest())).isInstanceOf(ControllerResponse.Committed.class);
+    }
+
+    @Test
+    void refusalVoidsARequestThatReliesOnALaterEpoch() {
+        cluster.unsyncedNodes.add("n5");
+        List<Response> first = cluster.send(createFencedRequest());
+        cluster.runForSeconds(6);
+        List<Response> second = cluster.send(createFencedRequest());
+        cluster.runUntil(() -> !first.isEmpty());
+        assertThat(second).isEmpty();
+
+        cluster.unsyncedNodes.clear();
+        cluster.runForSeconds(10);
+
+        assertRefused(first.getFirst(), "node n5 has not stored");
+    }
+
+    private ControllerRequest createFencedRequest() {
+        return new ControllerRequest.FinalizeUpgrade(NEXT, cluster.getTopology().getEpoch());
+    }
+
     private void startBlockedRemoval(String nodeId) {
         cluster.isMigrationSuspended = true;
         cluster.changeMembers(new ControllerRequest.RemoveNodes(List.of(nodeId)))

@@ -7,12 +7,22 @@ package io.arcstore.model;
  * @param jsonBytes the length of the JSON text
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record EncodedDocument(Position position, long version, int dictionaryId, int jsonBytes, byte[] payload) {
+public record EncodedDocument(
+        Position position, long version, int dictionaryId, int jsonBytes, byte[] payload, long expiresAt) {
     public static final int PLAIN = 0;
+
+    public EncodedDocument(Position position, long version, int dictionaryId, int jsonBytes, byte[] payload) {
+        this(position, version, dictionaryId, jsonBytes, payload, ExpiryTimes.NEVER);
+    }
 
     public static EncodedDocument ofPlain(StoredDocument document) {
         return new EncodedDocument(
-                document.position(), document.version(), PLAIN, document.json().length, document.json());
+                document.position(),
+                document.version(),
+                PLAIN,
+                document.json().length,
+                document.json(),
+                document.expiresAt());
     }
 
     /** Returns the logical size, as counted by {@link Usage}. */

@@ -1,6 +1,5 @@
 package io.arcstore.model;
 
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
 /** Why a request failed. After a write, only {@link #OUTCOME_UNKNOWN} means that it may have been applied. */
@@ -38,6 +37,15 @@ public enum ErrorCode {
     /** The request needs a key range that is damaged on every owner. */
     @Tag(1300)
     DATA_DAMAGED,
+    /** The changes at the cursor of a feed are no longer retained. */
+    @Tag(8401)
+    @Since(Feature.FEEDS)
+    CURSOR_EXPIRED,
+    /** Another document has the values that a write gives its own in a unique index. */
+    @Tag(9120)
+    @Since(Feature.GLOBAL_INDEXES)
+    UNIQUE_VIOLATION,
+
     /** Native protocol only: the arc has changed since the epoch of the request. */
     @Tag(1719)
     STALE_EPOCH,
@@ -52,6 +60,5 @@ public enum ErrorCode {
     SPANS_ARCS,
     /** Native protocol only: a read got no memory in time. A client retries it, and reports {@link #OVERLOADED} at its timeout. */
     @Tag(31907)
-    @Since(6)
     NO_READ_MEMORY
 }

@@ -1,7 +1,6 @@
 package io.arcstore.model;
 
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -22,6 +21,7 @@ public record History(long epoch, List<Recovery> recoveries) {
      * @param isForced whether an operator has declared this history the valid one
      * @param supersededIds the id of the first recovery of each fork that this history has been proven to supersede since the
      *     previous recovery
+     * @param lostNodeIds the nodes that this override has declared lost
      */
     public record Recovery(
             long epoch,
@@ -29,12 +29,17 @@ public record History(long epoch, List<Recovery> recoveries) {
             long term,
             long timeMillis,
             boolean isForced,
-            @OptionalField(1) @Since(6) List<Long> supersededIds) {
+            @OptionalField(1) List<Long> supersededIds,
+            @OptionalField(2) @Since(Feature.LOST_NODES) List<String> lostNodeIds) {
         /** Exceeds the number of epochs or arcs that a controller can lose between two overrides. */
         public static final long MIN_NUMBER_GAP = 1_000_000;
 
         public Recovery(long epoch, long id, long term, long timeMillis, boolean isForced) {
             this(epoch, id, term, timeMillis, isForced, List.of());
+        }
+
+        public Recovery(long epoch, long id, long term, long timeMillis, boolean isForced, List<Long> supersededIds) {
+            this(epoch, id, term, timeMillis, isForced, supersededIds, List.of());
         }
 
         /**
@@ -44,6 +49,28 @@ public record History(long epoch, List<Recovery> recoveries) {
         public long getFirstUnusedNumber() {
             return Math.max(epoch + MIN_NUMBER_GAP, timeMillis);
         }
+    }
+
+    /** Returns whether an override after {@code knownEpoch} has declared {@code nodeId} lost. */
+    public boolean declaresLostAfter(long knownEpoch, String nodeId) {
+        return recoveries.stream()
+                .anyMatch(recovery ->
+                        recovery.epoch() > knownEpoch && recovery.lostNodeIds().contains(nodeId));
+    }
+
+    /** Returns the form for a signature, which a client of release 0.3.1 can return unchanged. */
+    public History withoutLostNodeIds() {
+        return new History(
+                epoch,
+                recoveries.stream()
+                        .map(old -> new Recovery(
+                                old.epoch(),
+                                old.id(),
+                                old.term(),
+                                old.timeMillis(),
+                                old.isForced(),
+                                old.supersededIds()))
+                        .toList());
     }
 
     public long getRecoveryId() {

@@ -14,29 +14,18 @@ public final class HistoryConflicts {
     /** The controller proposes an epoch only after it has committed the previous one. */
     private static final long MAX_UNCOMMITTED_EPOCHS = 1;
 
-    /** The first format version with {@link History.Recovery#supersededIds}. */
-    private static final int PROOF_FORMAT_VERSION = 6;
-
     private HistoryConflicts() {}
 
     /**
      * Returns whether a client that has seen {@code reported} stops a node on {@code own}. Only an override or a recorded proof
-     * answers a report, because a fork of snapshots can grow and move its controller like the valid history. Before the
-     * finalization neither can be recorded, so {@link #hasMovedControllerAfterCopy} suffices.
+     * answers a report, because a fork of snapshots can grow and move its controller like the valid history.
      */
     public static boolean isDisputedByReport(Topology own, History reported) {
         History history = own.getHistory();
         // An override skips the epochs in its evidence. They decide only whether the node waits: the client stays with
         // its history.
         boolean isOverriddenLater = history.hasOverrideOutside(reported) && history.epoch() >= reported.epoch();
-        boolean isUnrecordableFork = own.getCluster().getVersion().enabled() < PROOF_FORMAT_VERSION
-                && !reported.hasOverrideOutside(history)
-                && !reported.hasSuperseded(history)
-                && hasMovedControllerAfterCopy(own, reported);
-        return history.divergesFrom(reported)
-                && !history.overrides(reported)
-                && !isOverriddenLater
-                && !isUnrecordableFork;
+        return history.divergesFrom(reported) && !history.overrides(reported) && !isOverriddenLater;
     }
 
     /**

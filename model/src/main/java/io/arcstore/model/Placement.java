@@ -27,6 +27,15 @@ public record Placement(
         return desiredFence.epoch() > applied.fence().epoch();
     }
 
+    /**
+     * Returns whether the desired fence is the next change of {@code applied}. A split must raise the epoch of the arc, or a scan by the
+     * route of the whole arc would miss the children. So it precedes a fence of the same or a later epoch.
+     */
+    public boolean isFenceNext(Arc applied) {
+        return isFencePending(applied)
+                && (split == null || split.epoch() <= applied.splitEpoch() || split.epoch() > desiredFence.epoch());
+    }
+
     /** Returns the fence after the pending one, if there is one. */
     public Fence getTargetFence() {
         return isFencePending() ? desiredFence : arc.fence();

@@ -42,6 +42,10 @@ public record Position(byte[] bytes) implements Comparable<Position> {
         return (long) BIG_ENDIAN_LONG.get(bytes, 0);
     }
 
+    public Position withRootHash(long hash) {
+        return new Position(ByteBuffer.wrap(bytes.clone()).putLong(hash).array());
+    }
+
     /** Returns the smallest greater position, which precedes every descendant. */
     public Position getSuccessor() {
         return new Position(Arrays.copyOf(bytes, bytes.length + 1));

@@ -1,6 +1,5 @@
 package io.arcstore.model;
 
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.Locale;
 
@@ -8,7 +7,6 @@ import java.util.Locale;
 public enum Role {
     /** Reads {@code /metrics}, and no document or coordinate. */
     @Tag(20913)
-    @Since(5)
     METRICS,
     @Tag(20912)
     READ,

@@ -11,20 +11,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * The text of an issued token: {@code arc_EPOCH_SECRET}. The epoch is that of its creation, so a process whose topology is
  * older knows that it cannot judge the token yet.
+ *
+ * <p>Since release 0.4.0 the secret starts with a digest of the cluster id, and a checksum that tells it from a wholly random one. Gateways
+ * of earlier releases accept that form too.
  */
 public final class TokenText {
     private static final Pattern FORMAT = Pattern.compile("arc_([0-9]{1,18})_[0-9a-f]{64}");
     private static final Pattern SECRET_FORMAT = Pattern.compile("[0-9a-f]{64}");
 
+    private static final int TAG_LENGTH = 8;
+
     private TokenText() {}
+
+    /** Replaces the first 64 of the 256 random bits of {@code secret}. */
+    public static String bindToCluster(String secret, String clusterId) {
+        String randomPart = secret.substring(2 * TAG_LENGTH);
+        return computeTag(clusterId) + computeTag(randomPart) + randomPart;
+    }
+
+    /** Returns whether {@code text} is an issued token that names a cluster, and not {@code clusterId}. */
+    public static boolean isOfOtherCluster(String text, String clusterId) {
+        String secret = getSecret(text);
+        return isIssuedToken(text)
+                && secret.startsWith(computeTag(secret.substring(2 * TAG_LENGTH)), TAG_LENGTH)
+                && !secret.startsWith(computeTag(clusterId));
+    }
+
+    private static String computeTag(String text) {
+        return computeSha256(text).substring(0, TAG_LENGTH);
+    }
+
+    private static String getSecret(String text) {
+        return text.substring(text.lastIndexOf('_') + 1);
+    }
 
     public static String formatToken(long epoch, String secret) {
         return "arc_" + epoch + "_" + secret;
     }
 
-    /** Returns the SHA-256 of a secret, or of the secret in a token. A random 256-bit secret needs no salt. */
+    /** Returns the SHA-256 of a secret, or of the secret in a token. A secret with 192 random bits or more needs no salt. */
     public static String computeDigest(String text) {
-        return computeSha256(text.substring(text.lastIndexOf('_') + 1));
+        return computeSha256(getSecret(text));
     }
 
     /** Returns the SHA-256 of {@code secret} in hexadecimal. */

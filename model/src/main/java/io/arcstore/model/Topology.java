@@ -119,6 +119,10 @@ public final class Topology {
         return epoch;
     }
 
+    public boolean isEnabled(Feature feature) {
+        return getCluster().getVersion().isEnabled(feature);
+    }
+
     public ClusterState getCluster() {
         return cluster;
     }

@@ -1,6 +1,7 @@
 package io.arcstore.model;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,4 +13,10 @@ public record TopologyDelta(
         long baseEpoch,
         long epoch,
         @Nullable ClusterState cluster,
-        List<Placement> placements) {}
+        List<Placement> placements) {
+    /** Returns this delta, which must have a cluster state, with {@code version}. */
+    public TopologyDelta withVersion(ClusterVersion version) {
+        return new TopologyDelta(
+                clusterId, baseEpoch, epoch, Objects.requireNonNull(cluster).withVersion(version), placements);
+    }
+}

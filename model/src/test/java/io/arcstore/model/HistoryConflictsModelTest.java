@@ -58,10 +58,8 @@ class HistoryConflictsModelTest {
             return states;
         }
 
-        /** A finalization only makes more reports stop a node, so the initial version is the stricter case. */
         Topology toTopology() {
-            return HistoryFixtures.withInitialVersion(
-                    HistoryFixtures.createTopology(epoch, memberIds, ownerIds, moveEpoch, removedIds, recoveries));
+            return HistoryFixtures.createTopology(epoch, memberIds, ownerIds, moveEpoch, removedIds, recoveries);
         }
     }
 

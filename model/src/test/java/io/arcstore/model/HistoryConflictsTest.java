@@ -70,18 +70,6 @@ class HistoryConflictsTest {
                 .isFalse();
     }
 
-    /** Release 0.3.0 has healed this fork by its wall clocks, and recorded no proof. */
-    @Test
-    @ExpectedFailure("the upgraded cluster stops")
-    void reportOfAColdCopyDoesNotStopTheGrownClusterBeforeTheFinalization() {
-        Topology valid = HistoryFixtures.withInitialVersion(createTopology(OLD_NODES, 4, List.of(), RECOVERY));
-        Topology fork = createTopology(List.of("n1"), 1, List.of(), new Recovery(2, 200, 1, 9000, false));
-
-        assertThat(HistoryConflicts.isDisputedByReport(valid, fork.getHistory()))
-                .as("the upgraded cluster stops")
-                .isFalse();
-    }
-
     /** The fork is a machine that was restored with its watermark. The topologies equal those of a restored first disk. */
     @Test
     @ExpectedFailure("the valid history is superseded")
@@ -140,24 +128,9 @@ class HistoryConflictsTest {
     }
 
     @Test
-    void reportOfARestoredFirstNodeDoesNotStopTheGrownClusterBeforeTheFinalization() {
-        Topology fork = createTopology(List.of("n1"), 1, List.of(), RECOVERY);
-        Topology grown = HistoryFixtures.withInitialVersion(createTopology(OLD_NODES, 4, List.of()));
-        Topology chosen = createTopology(List.of("n1"), 1, List.of(), new Recovery(2, 300, 1, 0, true));
-
-        assertThat(HistoryConflicts.isDisputedByReport(grown, fork.getHistory()))
-                .isFalse();
-        assertThat(HistoryConflicts.isDisputedByReport(grown, chosen.getHistory()))
-                .isTrue();
-        assertThat(grown.isNewerThan(fork)).isFalse();
-    }
-
-    /** The topologies equal those of the previous test; see journal/symmetric-histories.md. */
-    @Test
-    @ExpectedFailure("the fork stops")
-    void reportStopsAGrownForkOfASnapshotBeforeTheFinalization() {
+    void reportStopsAGrownForkOfASnapshot() {
         Topology valid = createTopology(List.of("n1"), 1, List.of(), RECOVERY);
-        Topology fork = HistoryFixtures.withInitialVersion(createTopology(OLD_NODES, 4, List.of()));
+        Topology fork = createTopology(OLD_NODES, 4, List.of());
 
         assertThat(HistoryConflicts.isDisputedByReport(fork, valid.getHistory()))
                 .as("the fork stops")

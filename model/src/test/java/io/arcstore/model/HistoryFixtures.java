@@ -8,16 +8,6 @@ import java.util.stream.Stream;
 final class HistoryFixtures {
     private HistoryFixtures() {}
 
-    /** Returns {@code topology} as that of a cluster whose upgrade is not finalized. */
-    static Topology withInitialVersion(Topology topology) {
-        return Topology.create(new TopologyDelta(
-                topology.getClusterId(),
-                0,
-                topology.getEpoch(),
-                topology.getCluster().withVersion(ClusterVersion.INITIAL),
-                List.copyOf(topology.getPlacements())));
-    }
-
     static Topology createTopology(
             long epoch,
             List<String> memberIds,

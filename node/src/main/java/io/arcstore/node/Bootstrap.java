@@ -98,7 +98,9 @@ final class Bootstrap {
                 || Topology.create(whole).findMember(context.nodeId()) == null) {
             return "expected the whole topology of epoch 1, with node " + context.nodeId() + " as a member";
         }
-        if (!whole.cluster().getVersion().equals(ClusterVersion.of(Release.CURRENT))) {
+        ClusterVersion version = whole.cluster().getVersion();
+        if (version.enabled() < Release.MINIMUM.formatVersion()
+                || version.getRequiredProtocolVersion() > Release.CURRENT.formatVersion()) {
             return "node " + context.nodeId() + " runs release " + Release.CURRENT.version()
                     + "; create the cluster with that release";
         }

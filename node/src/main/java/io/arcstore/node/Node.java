@@ -2,11 +2,17 @@ package io.arcstore.node;
 
 import io.arcstore.controller.ControllerHost;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Extent;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.archive.ArchiveSource;
+import io.arcstore.node.capture.CaptureMaintenance;
+import io.arcstore.node.capture.ChangeSource;
+import io.arcstore.node.capture.ReaderServices;
+import io.arcstore.node.capture.SteadyClock;
 import io.arcstore.node.core.ActivityTimer;
 import io.arcstore.node.core.BulkPacer;
+import io.arcstore.node.core.ByteSemaphore;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.NodeContext;
@@ -15,15 +21,22 @@ import io.arcstore.node.core.PeerCalls;
 import io.arcstore.node.core.PeerMonitor;
 import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.crossarc.CrossArcService;
+import io.arcstore.node.expiry.ExpiryService;
+import io.arcstore.node.feed.FeedService;
+import io.arcstore.node.index.IndexMaintenance;
+import io.arcstore.node.index.LookupService;
+import io.arcstore.node.legacy.LegacyService;
 import io.arcstore.node.port.NodeOptions;
 import io.arcstore.node.port.NodePorts;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ConfirmingVoter;
+import io.arcstore.node.read.PublishedReader;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadService;
 import io.arcstore.node.repair.RepairService;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.LeadershipAudit;
 import io.arcstore.node.replica.ReplicaEnvironment;
 import io.arcstore.node.replica.ReplicaRegistry;
@@ -40,17 +53,29 @@ import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.node.topology.ControllerGateway;
 import io.arcstore.node.topology.HistoryGuard;
+import io.arcstore.node.topology.PositionCheck;
 import io.arcstore.node.topology.RollbackDetector;
 import io.arcstore.node.topology.TopologyService;
+import io.arcstore.node.transaction.CommitService;
 import io.arcstore.node.wal.Checkpointer;
 import io.arcstore.node.wal.SharedLog;
+import io.arcstore.node.write.DiskAdmission;
+import io.arcstore.node.write.WriteAttempt;
+import io.arcstore.node.write.WriteRelay;
 import io.arcstore.node.write.WriteService;
+import io.arcstore.protocol.ArchiveRequest;
 import io.arcstore.protocol.BackupRequest;
+import io.arcstore.protocol.CallReport;
+import io.arcstore.protocol.ChangeRequest;
+import io.arcstore.protocol.CommitRequest;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.DeferredTask;
+import io.arcstore.protocol.DictionaryRequest;
 import io.arcstore.protocol.DiskSpace;
 import io.arcstore.protocol.EncodedReport;
+import io.arcstore.protocol.FeedLag;
+import io.arcstore.protocol.NodeDelays;
 import io.arcstore.protocol.NodeHealth;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerFrame;
@@ -69,12 +94,15 @@ import io.arcstore.protocol.PeerMessage.StatusBatch;
 import io.arcstore.protocol.PeerMessage.StatusQuery;
 import io.arcstore.protocol.PeerMessage.TopologyQuery;
 import io.arcstore.protocol.PeerMessage.TopologyUpdate;
+import io.arcstore.protocol.RecoveryRequest;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.RestoreRequest;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.protocol.StatisticsRequest;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -109,10 +137,23 @@ public final class Node implements NodeEndpoint {
     private final RepairService repair;
     private final ReadConfirmer confirmer;
     private final ReadService reads;
+    private final ConfirmingVoter voter;
+    private final PublishedReader publishedReader;
     private final WriteService writes;
+    private final WriteRelay writeRelay;
+    private final CommitService commits;
     private final CrossArcService crossArc;
+    private final LegacyService legacy;
+    private final CaptureMaintenance capture;
+    private final ChangeSource changeSource;
+    private final FeedService feeds;
+    private final IndexMaintenance indexes;
+    private final LookupService lookups;
+    private final ArchiveSource archiveSource;
+    private final ExpiryService expiry;
     private final TopologyService topologyService;
     private final RollbackDetector rollbackDetector;
+    private final PositionCheck positionCheck;
     private final StatusCollector statusCollector;
     private final ControllerGateway controller;
     private final StatisticsCollector statisticsCollector;
@@ -122,6 +163,8 @@ public final class Node implements NodeEndpoint {
     private boolean isRunning;
 
     private boolean isStopping;
+    /** Whether the node considers itself slower than its peers. */
+    private volatile boolean isSlow;
 
     public Node(String nodeId, NodeOptions options, NodePorts ports) {
         this.ports = ports;
@@ -143,7 +186,8 @@ public final class Node implements NodeEndpoint {
                 options.memory().getUnsyncedLogBytes());
         PeerMonitor peers =
                 new PeerMonitor(nodeId, scheduler, outbox, activity, options.demotionNanos(), log::getLineage);
-        rollbackDetector = new RollbackDetector(outbox, log);
+        rollbackDetector = new RollbackDetector(scheduler, outbox, log);
+        peers.setEchoSource(rollbackDetector::createEcho);
         context = new NodeContext(
                 nodeId, options, scheduler, ports.random(), counters, store, log, topology, outbox, peers, calls);
         replicas = new ReplicaRegistry(context, new Environment());
@@ -156,7 +200,7 @@ public final class Node implements NodeEndpoint {
                 options.checkpointBytes());
         audit = new LeadershipAudit(context, replicas);
         readLatency = new ReadLatencyMonitor(scheduler::getNanos);
-        dictionaries = new DictionaryService(store, topology, counters, scheduler::getNanos);
+        dictionaries = new DictionaryService(store, counters, scheduler::getNanos);
         snapshotSender = new SnapshotSender(context, replicas, readLatency);
         logRetention = new LogRetention(context, replicas, snapshotSender);
         resultEviction = new ResultEviction(context, replicas);
@@ -169,13 +213,41 @@ public final class Node implements NodeEndpoint {
         confirmer = new ReadConfirmer(context);
         crossArc = new CrossArcService(context, replicas, confirmer, scanner);
         reads = new ReadService(context, replicas, confirmer, scanner, crossArc);
-        writes = new WriteService(context, replicas, scanner, crossArc);
+        voter = new ConfirmingVoter(replicas.getPublished(), counters);
+        publishedReader =
+                new PublishedReader(nodeId, replicas.getPublished(), scanner, voter, counters, new ReaderHost());
+        writeRelay = new WriteRelay(scheduler, replicas, peers, calls, new ErrorResponses(context, replicas));
+        legacy = new LegacyService(context, replicas, crossArc.getRouter());
+        writes = new WriteService(
+                context,
+                replicas,
+                scanner,
+                legacy,
+                crossArc.getRouter()::callStep,
+                this::startTransaction,
+                this::isDeciderFull);
         topologyService = new TopologyService(context, replicas);
-        statusCollector = new StatusCollector(context, replicas, topologyService.getHistoryGuard());
+        positionCheck = new PositionCheck(scheduler, topology, replicas, confirmer, topologyService.getHistoryGuard());
+        commits = new CommitService(writes.getServices(), crossArc.getRouter(), positionCheck);
+        statusCollector =
+                new StatusCollector(context, replicas, topologyService.getHistoryGuard(), this::countZoneOutages);
         controller =
                 new ControllerGateway(context, replicas, topologyService, confirmer, statusCollector::collectStatus);
         statisticsCollector = new StatisticsCollector(context, replicas);
+        SteadyClock steadyClock = new SteadyClock(scheduler);
+        capture = new CaptureMaintenance(
+                scheduler, steadyClock, topology, replicas, store, arc -> DiskAdmission.isAnyDiskFull(context, arc));
+        changeSource = new ChangeSource(writes.getServices(), steadyClock);
+        ByteSemaphore readerMemory = new ByteSemaphore(options.memory().getLargeReadBytes());
+        ReaderServices readers =
+                new ReaderServices(scheduler, topology, crossArc.getRouter(), calls, readerMemory, replicas);
+        feeds = new FeedService(readers, topologyService, counters, options.memory());
+        archiveSource = new ArchiveSource(context, replicas, readers, controller, scanner.getPageActivity());
+        lookups = new LookupService(crossArc.getRouter());
+        indexes = new IndexMaintenance(writes.getServices(), scanner.getPageActivity());
+        expiry = new ExpiryService(writes.getServices(), scanner.getPageActivity(), activity::recordActivity);
         bootstrap = new Bootstrap(context, replicas, this::startRunning);
+        rollbackDetector.setForkListener(repair.getForkedReplicas()::openDisputes);
         peers.setListener(replicas::onPeerChanged);
         topology.addListener(replicas::onTopologyChanged);
         topology.addListener(_ -> activity.recordActivity());
@@ -191,11 +263,13 @@ public final class Node implements NodeEndpoint {
         StoredMetadata metadata = new StoredMetadata(ports.store());
         context.topology().load(metadata);
         Optional.ofNullable(getTopology()).ifPresent(validator);
+        context.topology().recordFullStop();
         bootstrap.loadPreparedTopologies(metadata);
         replicas.load(metadata);
+        repair.getForkedReplicas().loadDisputes(metadata);
         repair.saveDisconnectedWrites();
         if (getTopology() != null) {
-            getHistoryGuard().requireContactWait();
+            topologyService.loadEvidence(metadata);
             startRunning();
         }
     }
@@ -212,7 +286,12 @@ public final class Node implements NodeEndpoint {
         }
         switch (request) {
             case Request.GetNodeStatus ignored -> responder.accept(statusCollector.collectStatus());
-            case Request.DescribeNode _, CredentialRequest _ ->
+            case Request.DescribeNode _,
+                    Request.ExpireBulkWrites _,
+                    CallReport _,
+                    RestoreRequest _,
+                    CredentialRequest _,
+                    DictionaryRequest _ ->
                 responder.accept(Response.ErrorResponse.of(
                         ErrorCode.INVALID_REQUEST, "only the process of a node answers this request"));
             case Request.Initialize initialize -> bootstrap.initialize(initialize.topology(), responder);
@@ -222,27 +301,35 @@ public final class Node implements NodeEndpoint {
             when !isRunning ->
                 responder.accept(Response.ErrorResponse.of(
                         ErrorCode.NOT_OWNER, "node " + context.nodeId() + " belongs to no cluster yet"));
-            case Request.Read _, Request.TentativeRead _, Request.Write _, BackupRequest _
-            when getHistoryGuard().isSuperseded() ->
-                responder.accept(Response.ErrorResponse.of(
-                        ErrorCode.UNAVAILABLE,
-                        "node " + context.nodeId()
-                                + " may hold a superseded history of the cluster; see 'arcstore status'"));
-            // Nodes of releases 0.2.0 and 0.3.0 may take this history for the valid one, and give up their stores at a
-            // confirmation.
-            case ControllerRequest.ConfirmTopology _
-            when getHistoryGuard().isRivalAnswering() ->
-                responder.accept(Response.ErrorResponse.of(
-                        ErrorCode.NOT_OWNER, "node " + context.nodeId() + " has met another history of the cluster"));
+            case Request.Read _,
+                    Request.TentativeRead _,
+                    Request.Write _,
+                    BackupRequest _,
+                    ChangeRequest _,
+                    ArchiveRequest.Task _
+            when getHistoryGuard().isSuperseded() -> responder.accept(createSupersededRefusal());
             case Request.Read read -> onRead(read, null, channel, responder);
             case Request.TentativeRead tentative -> onRead(tentative.read(), tentative, channel, responder);
             case Request.CancelRead cancel -> reads.onCancel(cancel, channel, responder);
-            case Request.Probe probe -> responder.accept(ConfirmingVoter.answerClientProbe(context, replicas, probe));
+            case Request.Probe probe -> responder.accept(voter.answerClientProbe(probe, isSlow, findLeaderHint(probe)));
             case BackupRequest backup -> crossArc.onBackupRequest(backup, channel, responder);
-            case Request.Write write -> writes.onWrite(write, channel, responder);
+            case Request.Write write
+            when writeRelay.canRelay(write) -> writeRelay.relayWrite(write, channel, responder);
+            case Request.Write write
+            when positionCheck.refusesWrite(write) ->
+                responder.accept(new Response.PositionRefusal(/* isApplied= */ false));
+            case Request.Write write ->
+                writes.onWrite(
+                        write, channel, positionCheck.wrapResponder(write.arcId(), write.seenPosition(), responder));
+            case ChangeRequest.ReadChanges read -> changeSource.onRequest(read, channel, responder);
+            case ChangeRequest.ReadFeed read -> feeds.onRequest(read, channel, responder);
+            case ArchiveRequest archive -> archiveSource.onRequest(archive, channel, responder);
+            case Request.LookUp lookUp -> lookups.onRequest(lookUp, responder);
+            case Request.GetIndexProgress _ -> responder.accept(indexes.collectProgress());
             case Request.GetTopology get -> responder.accept(topologyService.answerRequest(get));
-            case Request.ReportHistory report -> {
-                getHistoryGuard().onReport(report);
+            case Request.ReportHistory report -> getHistoryGuard().onReport(report, responder);
+            case Request.ReportPosition report -> {
+                positionCheck.onReport(report);
                 responder.accept(new Response.Done());
             }
             case Request.DeclareNodesLost override ->
@@ -251,7 +338,11 @@ public final class Node implements NodeEndpoint {
             case PartitionRequest ignored ->
                 responder.accept(
                         Response.ErrorResponse.of(ErrorCode.FORBIDDEN, "only nodes may call the partitions of a root"));
+            case CommitRequest _ ->
+                responder.accept(Response.ErrorResponse.of(
+                        ErrorCode.FORBIDDEN, "only nodes may send the steps of a transaction"));
             case RepairRequest repairRequest -> repair.onPeerRequest(repairRequest, responder);
+            case RecoveryRequest recovery -> topologyService.onRecoveryRequest(recovery, responder);
             case ScrubRequest scrub -> repair.onScrubRequest(scrub, responder);
             case Request.RelayReports relay ->
                 responder.accept(controller.getReportRelay().acceptReports(relay.reports()));
@@ -312,6 +403,11 @@ public final class Node implements NodeEndpoint {
     }
 
     @Override
+    public long getProvisionalEpoch() {
+        return getHistoryGuard().getProvisionalEpoch();
+    }
+
+    @Override
     public void adoptTopology(TopologyDelta delta) {
         if (getTopology() != null) {
             topologyService.onUpdate(delta);
@@ -340,12 +436,42 @@ public final class Node implements NodeEndpoint {
         context.topology().addListener(_ -> listener.run());
     }
 
+    @Override
+    public PublishedReader getPublishedReader() {
+        return publishedReader;
+    }
+
+    /** The listeners run wherever other threads can see a new state in the middle of a task. The simulator runs their steps there. */
+    public void setPreemptionListeners(Runnable onPublication, Runnable onDocumentChange) {
+        replicas.getPublished().setPublicationListener(onPublication);
+        context.store().setChangeListener(onDocumentChange);
+    }
+
+    /** See {@link TopologyService#setDeclaredLostListener}. */
+    public void setDeclaredLostListener(Consumer<Topology> listener) {
+        topologyService.setDeclaredLostListener(listener);
+    }
+
     public HistoryGuard getHistoryGuard() {
         return topologyService.getHistoryGuard();
     }
 
     public RollbackDetector getRollbackDetector() {
         return rollbackDetector;
+    }
+
+    @Override
+    public List<FeedLag> listFeedLags() {
+        return feeds.listLags();
+    }
+
+    public ArchiveSource getArchiveSource() {
+        return archiveSource;
+    }
+
+    @Override
+    public NodeDelays collectDelays() {
+        return context.peers().collectDelays();
     }
 
     /** Returns the replicas, for inspection by the simulator. */
@@ -358,13 +484,18 @@ public final class Node implements NodeEndpoint {
         return controller;
     }
 
-    /** Monitoring and periodic reports would keep a node active forever. */
+    /** Monitoring, periodic reports and the polls of an idle feed would keep a node active forever. */
     private static boolean isActivity(Request request) {
         if (request instanceof ControllerRequest.SubmitReports batch) {
             return !batch.reports().stream().allMatch(EncodedReport::isPeriodic);
         }
+        if (request instanceof ChangeRequest) {
+            return request instanceof ChangeRequest.ReadChanges read
+                    && read.requiredSecond() != ChangeRequest.NO_SECOND;
+        }
         return !(request instanceof Request.GetNodeStatus
                 || request instanceof Request.GetTopology
+                || request instanceof Request.GetIndexProgress
                 || request instanceof Request.RelayReports);
     }
 
@@ -373,17 +504,45 @@ public final class Node implements NodeEndpoint {
             Request.@Nullable TentativeRead tentativeRead,
             ReplyChannel channel,
             Consumer<Response> responder) {
-        reads.onRead(
-                read, tentativeRead, channel, read.root() == null ? responder : readLatency.observeRead(responder));
+        Consumer<Response> checked = positionCheck.wrapResponder(read.arcId(), read.seenPosition(), responder);
+        reads.onRead(read, tentativeRead, channel, read.root() == null ? checked : readLatency.observeRead(checked));
+    }
+
+    private @Nullable String findLeaderHint(Request.Probe probe) {
+        ArcReplica replica = probe.isLeaderQuery() ? replicas.find(probe.arcId()) : null;
+        return replica == null ? null : new ErrorResponses(context, replicas).findLiveLeader(replica);
     }
 
     private void onPeerRequest(Request request, ReplyChannel channel, Consumer<Response> responder) {
         if (request instanceof PartitionRequest partitionRequest) {
             activity.recordActivity();
-            crossArc.onPartitionRequest(partitionRequest, channel, responder);
+            if (!legacy.tryServeRequest(partitionRequest, responder)) {
+                crossArc.onPartitionRequest(partitionRequest, channel, responder);
+            }
+        } else if (request instanceof CommitRequest step) {
+            activity.recordActivity();
+            if (getHistoryGuard().isSuperseded()) {
+                responder.accept(createSupersededRefusal());
+            } else {
+                commits.onRequest(step, channel, responder);
+            }
         } else {
-            onRequest(request, channel, responder);
+            onRequest(request, request instanceof Request.Write ? writeRelay.addClock(channel) : channel, responder);
         }
+    }
+
+    private boolean isDeciderFull(long arcId) {
+        return commits.isDeciderFull(arcId);
+    }
+
+    private void startTransaction(WriteAttempt attempt) {
+        commits.startTransaction(attempt);
+    }
+
+    private Response createSupersededRefusal() {
+        return Response.ErrorResponse.of(
+                ErrorCode.UNAVAILABLE,
+                "node " + context.nodeId() + " may hold a superseded history of the cluster; see 'arcstore status'");
     }
 
     private void onPeerMessage(String peerId, PeerMessage message) {
@@ -394,7 +553,8 @@ public final class Node implements NodeEndpoint {
             case ReadProbe probe -> ConfirmingVoter.answerProbe(context, replicas, peerId, probe);
             case ReadProbeReply reply -> confirmer.onReply(peerId, reply);
             case Consensus consensus -> {
-                if (backlogAdmission.admitMessage(consensus.message())) {
+                if (repair.getForkedReplicas().admitMessage(peerId, consensus)
+                        && backlogAdmission.admitMessage(consensus.message())) {
                     replicas.onMessage(peerId, consensus);
                 }
             }
@@ -404,14 +564,18 @@ public final class Node implements NodeEndpoint {
             }
             case LeadershipQuery ignored -> audit.onQuery(peerId);
             case LedArcs ledArcs -> audit.onLedArcs(peerId, ledArcs);
-            case SnapshotRequest request -> snapshotSender.onRequest(peerId, request);
+            case SnapshotRequest request -> {
+                if (!repair.getForkedReplicas().isFrozen(request.arcId(), peerId)) {
+                    snapshotSender.onRequest(peerId, request);
+                }
+            }
             case SnapshotChunk chunk -> snapshotReceiver.onChunk(chunk);
-            case PeerMessage.DictionaryQuery _, PeerMessage.DictionaryUpdate _ -> {}
+
             case TopologyQuery query -> topologyService.onQuery(peerId, query);
             case TopologyUpdate update -> topologyService.onPeerUpdate(peerId, update);
             case StatusQuery query -> controller.getStatusRelay().onQuery(peerId, query);
             case StatusBatch batch -> controller.getStatusRelay().onBatch(batch);
-            case PeerMessage.RollbackDetected _ -> {} // It concerns an earlier process.
+            case PeerMessage.RollbackDetected _, PeerMessage.RollbackNotice _ -> {} // See RollbackDetector.
             case Call call -> context.calls().onCall(peerId, call);
             case CallReply reply -> context.calls().onReply(reply);
         }
@@ -439,7 +603,11 @@ public final class Node implements NodeEndpoint {
         snapshotSender.closeIdleTransfers();
         snapshotReceiver.runTimeouts();
         repair.runMaintenance();
-        crossArc.runMaintenance();
+        legacy.runMaintenance();
+        capture.runMaintenance();
+        feeds.runMaintenance();
+        indexes.runMaintenance();
+        expiry.runMaintenance();
         controller.runMaintenance();
     }
 
@@ -448,7 +616,8 @@ public final class Node implements NodeEndpoint {
         if (context.peers().measureDelays(maxSyncNanos, context.store().isOverCapacity(1))) {
             replicas.getAll().forEach(ArcReplica::markDirty);
         }
-        context.counters().add(Counter.SLOW_ROUNDS, context.peers().isSlow(context.nodeId()) ? 1 : 0);
+        isSlow = context.peers().isSlow(context.nodeId());
+        context.counters().add(Counter.SLOW_ROUNDS, isSlow ? 1 : 0);
     }
 
     private void sendHeartbeats() {
@@ -474,6 +643,10 @@ public final class Node implements NodeEndpoint {
         context.outbox().flush();
     }
 
+    private int countZoneOutages() {
+        return controller.countZoneOutages();
+    }
+
     private boolean isHandedOver() {
         return replicas.getAll().stream()
                 .noneMatch(replica -> replica.getRaft().isLeader()
@@ -493,6 +666,34 @@ public final class Node implements NodeEndpoint {
         }
     }
 
+    private final class ReaderHost implements PublishedReader.Host {
+        /** The timer is active only after the node has started running. */
+        @Override
+        public boolean admitRequest() {
+            return activity.tryRecordActivity() && !getHistoryGuard().isSuperseded();
+        }
+
+        @Override
+        public long getEpoch() {
+            return context.topology().get().getEpoch();
+        }
+
+        @Override
+        public boolean arePositionsEnabled() {
+            return context.topology().isEnabled(Feature.ARC_POSITIONS);
+        }
+
+        @Override
+        public boolean isSlow() {
+            return isSlow;
+        }
+
+        @Override
+        public Consumer<Response> observeRead(Consumer<Response> responder) {
+            return readLatency.observeRead(responder);
+        }
+    }
+
     private final class Environment implements ReplicaEnvironment {
         @Override
         public void requestSnapshot(ArcReplica replica, String leaderId) {
@@ -505,19 +706,16 @@ public final class Node implements NodeEndpoint {
         }
 
         @Override
-        public void confirmTopology(long arcId, Runnable onCurrent) {
-            topologyService.confirmTopology(arcId, onCurrent);
+        public void confirmTopology(long arcId, List<String> voterIds, Runnable onCurrent) {
+            topologyService.confirmTopology(arcId, voterIds, onCurrent);
         }
 
         @Override
         public void onReplicaChanged(ArcReplica replica) {
             controller.onArcChanged(replica.getArcId());
-            crossArc.onArcChanged(replica.getArcId());
-        }
-
-        @Override
-        public boolean prepareDiscard(ArcReplica replica, @Nullable Extent replaced) {
-            return repair.prepareDiscard(replica, replaced);
+            legacy.onArcChanged(replica.getArcId());
+            writes.onArcChanged(replica.getArcId());
+            commits.onArcChanged(replica.getArcId());
         }
 
         @Override

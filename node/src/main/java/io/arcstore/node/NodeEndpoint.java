@@ -2,14 +2,18 @@ package io.arcstore.node;
 
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.read.PublishedReader;
+import io.arcstore.protocol.FeedLag;
+import io.arcstore.protocol.NodeDelays;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The inputs of a node, all called on its event loop. An exception from any of them, or from a task or callback of the
+ * The inputs of a node, called on its event loop unless stated otherwise. An exception from any of them, or from a task or callback of the
  * node, is a broken invariant: the host must stop the process.
  */
 public interface NodeEndpoint {
@@ -19,8 +23,21 @@ public interface NodeEndpoint {
     /** Handles a client request, whose content is not trusted. {@code responder} is called at most once, perhaps at once. */
     void onRequest(Request request, Consumer<Response> responder);
 
-    /** Counts a request that the host has refused on behalf of the node. */
+    /** Counts a request that the host has refused on behalf of the node. Any thread may call it. */
     void onRequestRefused(Request request);
+
+    /** Returns the input for reads and probes that any thread may use. */
+    PublishedReader getPublishedReader();
+
+    /** Only the event loop calls it. */
+    default List<FeedLag> listFeedLags() {
+        return List.of();
+    }
+
+    /** Only the event loop calls it. */
+    default NodeDelays collectDelays() {
+        return NodeDelays.NONE;
+    }
 
     void onPeerFrame(String peerId, PeerFrame frame);
 
@@ -35,9 +52,12 @@ public interface NodeEndpoint {
     /** Reports that the connection to a peer was reset or refused, which starts failover at once. */
     void onPeerDisconnected(String peerId);
 
-    /** Returns null until the node is initialized or has adopted a topology. */
+    /** Returns null until the node is initialized or has adopted a topology. Any thread may call it. */
     @Nullable
     Topology getTopology();
+
+    /** See {@link io.arcstore.protocol.SignedHistory#provisionalEpoch}. Any thread may call it. */
+    long getProvisionalEpoch();
 
     /** Adopts a committed topology, with which an empty node joins a cluster. It creates arcs only after a {@link Request.PrepareCreation}. */
     void adoptTopology(TopologyDelta delta);

@@ -1,24 +1,16 @@
 package io.arcstore.node;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Release;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.repair.RepairService;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.RecoveryCommands;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.topology.HistoryGuard;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 
-/**
- * Answers the override of {@code cluster recover}.
- *
- * <p>Earlier releases cannot apply the entry that voids a lost history, and the controller that would finalize the upgrade may itself
- * wait for the override. So the node finalizes first, with the operator's consent, and the controller then records both in one epoch.
- */
+/** Answers the override of {@code cluster recover}. */
 record OverrideHandler(NodeContext context, ReplicaRegistry replicas, RepairService repair, HistoryGuard guard) {
     Response answerRequest(Request.DeclareNodesLost request) {
         if (guard.isRivalAnswering()) {
@@ -31,20 +23,8 @@ record OverrideHandler(NodeContext context, ReplicaRegistry replicas, RepairServ
                     ErrorCode.UNAVAILABLE,
                     "cannot save the writes that the override may drop; its server log has the cause");
         }
-        boolean finalizesUpgrade = request.finalizesUpgrade() || !RecoveryCommands.isEnabled(context);
-        if (finalizesUpgrade) {
-            // An interrupted finalization has already ruled out a rollback.
-            if (!request.finalizesUpgrade()
-                    && context.topology().getVersion().required() < Release.CURRENT.formatVersion()) {
-                return createRefusal(
-                        ErrorCode.INVALID_REQUEST,
-                        "refuses the override before the upgrade is finalized; add --finalize-upgrade to the command of release "
-                                + Release.CURRENT.version());
-            }
-            context.topology().raiseVersion(ClusterVersion.of(Release.CURRENT));
-        }
         replicas.declareNodesLost(request.nodeIds(), request.acceptsLogLoss());
-        if (finalizesUpgrade || request.overridesEvidence() || hasControllerLostEntries()) {
+        if (request.overridesEvidence() || hasControllerLostEntries()) {
             if (guard.isSuperseded()) {
                 // This node serves again before the controller has recorded the override.
                 replicas.getAll()

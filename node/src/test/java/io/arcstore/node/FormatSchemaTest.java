@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.controller.NodeReport;
 import io.arcstore.model.Release;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.node.snapshot.ChunkDelta;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Seals;
@@ -16,6 +17,7 @@ import io.arcstore.protocol.wire.Hello;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,21 @@ import org.junit.jupiter.params.provider.CsvSource;
  * schemas of the last release; a release replaces them with the files that this test writes to {@code target/}.
  */
 class FormatSchemaTest {
+    /** The last release knows these, but sends none of them in a finalized cluster. */
+    private static final List<String> RETIRED_MESSAGES = List.of(
+            "PeerMessage lost PeerMessage.DictionaryQuery#24001",
+            "PeerMessage lost PeerMessage.DictionaryUpdate#24002",
+            "PeerMessage.SnapshotChunk lost encoded#2",
+            "PeerMessage.SnapshotRequest lost dictionaryIds#1",
+            "Request lost RepairRequest.ConfirmSplit#1303",
+            "Request.DeclareNodesLost lost finalizesUpgrade#2",
+            "CompressionDictionary is no longer part of the format",
+            "EncodedDocument is no longer part of the format",
+            "EncodedDocuments is no longer part of the format",
+            "PeerMessage.DictionaryQuery is no longer part of the format",
+            "PeerMessage.DictionaryUpdate is no longer part of the format",
+            "RepairRequest.ConfirmSplit is no longer part of the format");
+
     private static final String EXAMPLE_SCHEMA = """
             Command = Put#1 | Stop#2
             Put = (id: long, time: long, items: [Item], note: string#1)
@@ -61,6 +78,7 @@ class FormatSchemaTest {
                         Frames.RESPONSE,
                         Frames.PEER,
                         Codec.of(NodeReport.class),
+                        Codec.of(ChunkDelta.class),
                         Codec.of(Class.forName("io.arcstore.node.snapshot.SnapshotHeader"))));
     }
 
@@ -71,7 +89,7 @@ class FormatSchemaTest {
             Stop = ();              Stop = (isForced: boolean#1@9);
             Stop#2;                 Stop#2 | Stop#3@9;
             Stop = ();              Stop = (isForced: boolean#1);   isForced is new in stored data
-            Stop#2;                 Stop#2 | Stop#3@8;              @Since(9)
+            Stop#2;                 Stop#2 | Stop#3@8;              format version 9
             Stop#2;                 Stop#3@9;                       lost Stop#2
             key: string;            key: string, size: int;         @OptionalField
             key: string;            key: long;                      changed from string to long
@@ -101,6 +119,6 @@ class FormatSchemaTest {
 
         assertThat(new SchemaComparison(releasedSchema, schema, Release.CURRENT.formatVersion(), isStored)
                         .findProblems())
-                .isEmpty();
+                .containsExactlyInAnyOrderElementsOf(isStored ? List.of() : RETIRED_MESSAGES);
     }
 }

@@ -74,11 +74,9 @@ final class SchemaComparison {
             }
         });
         after.numbered().forEach((number, member) -> {
-            if (!before.numbered().containsKey(number)
-                    && member.since() != version
-                    && (isStored || !after.isRecord())) {
+            if (!before.numbered().containsKey(number) && member.since() < version && (isStored || !after.isRecord())) {
                 problems.add(name + ": " + member.name() + " is new" + (isStored ? " in stored data" : "")
-                        + "; if that is intended, annotate it with @Since(" + version + ")");
+                        + "; if that is intended, annotate it with @Since and a Feature of format version " + version);
             }
         });
     }

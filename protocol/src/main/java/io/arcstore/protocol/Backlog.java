@@ -1,16 +1,20 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The migration backlog: the records that are still to be copied, replayed or deleted. It combines what the nodes
@@ -19,18 +23,55 @@ import java.util.stream.Collectors;
  *
  * @param recordsByNode by member id, without the members that have none
  * @param isRebalancing whether the planner has yet to confirm that a change of the members is complete
+ * @param isExact false if the records are only a lower bound, because no owner of a pending arc has answered, or because the share of an unreachable node is not planned
  */
-public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
+public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing, boolean isExact) {
     /** Computes the backlog from the {@code statuses} of those members that answered. */
     public static Backlog compute(Topology topology, Collection<Response.NodeStatus> statuses) {
-        Map<Long, Map<String, Long>> documentCounts = new HashMap<>();
-        Map<String, Long> records = new TreeMap<>();
-        Set<Long> ledArcIds = new HashSet<>();
+        return compute(topology, statuses, Set.of());
+    }
+
+    /**
+     * The members answer at different moments, so an arc whose leadership is being transferred can seem to have no leader.
+     *
+     * @param currentArcIds the arcs that need no leader in {@code statuses}, as {@link #updateCurrentArcIds} has left them
+     */
+    public static Backlog compute(
+            Topology topology, Collection<Response.NodeStatus> statuses, Set<Long> currentArcIds) {
+        return compute(topology, statuses, currentArcIds, /* includesUnplannedCopies= */ true);
+    }
+
+    /** Adds the arcs whose leader is in {@code statuses} to {@code currentArcIds}, and removes those with a lagging owner. */
+    public static void updateCurrentArcIds(Collection<Response.NodeStatus> statuses, Set<Long> currentArcIds) {
+        addLedArcIds(statuses, currentArcIds);
+        ReplicaStatus.findLaggingNodeIds(statuses).forEach((arcId, nodeIds) -> {
+            if (!nodeIds.isEmpty()) {
+                currentArcIds.remove(arcId);
+            }
+        });
+    }
+
+    private static void addLedArcIds(Collection<Response.NodeStatus> statuses, Set<Long> arcIds) {
         for (Response.NodeStatus status : statuses) {
             for (ReplicaStatus replica : status.replicas()) {
                 if (status.nodeId().equals(replica.leader())) {
-                    ledArcIds.add(replica.arc().id());
+                    arcIds.add(replica.arc().id());
                 }
+            }
+        }
+    }
+
+    private static Backlog compute(
+            Topology topology,
+            Collection<Response.NodeStatus> statuses,
+            Set<Long> currentArcIds,
+            boolean includesUnplannedCopies) {
+        Map<Long, Map<String, Long>> documentCounts = new HashMap<>();
+        Map<String, Long> records = new TreeMap<>();
+        Set<Long> ledArcIds = new HashSet<>(currentArcIds);
+        addLedArcIds(statuses, ledArcIds);
+        for (Response.NodeStatus status : statuses) {
+            for (ReplicaStatus replica : status.replicas()) {
                 long documentCount = replica.usage().documentCount();
                 documentCounts
                         .computeIfAbsent(replica.arc().id(), arcId -> new TreeMap<>())
@@ -44,12 +85,19 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
         Map<Long, Set<String>> laggingNodeIds = ReplicaStatus.findLaggingNodeIds(statuses);
         Set<String> answeringNodeIds =
                 statuses.stream().map(Response.NodeStatus::nodeId).collect(Collectors.toSet());
+        boolean isExact = answeringNodeIds.containsAll(topology.getCluster().joiningNodeIds());
+        Set<String> leavingNodeIds = findLeavingNodeIds(topology);
         for (Placement placement : topology.getPlacements()) {
             Map<String, Long> counts =
                     documentCounts.getOrDefault(placement.arc().id(), Map.of());
             if (placement.isChanging()) {
                 addOperation(placement, counts, records);
             }
+            List<String> chargedNodeIds =
+                    includesUnplannedCopies ? listUnplannedCopies(topology, placement, leavingNodeIds) : List.of();
+            chargedNodeIds.forEach(nodeId -> records.merge(nodeId, Math.max(1, countDocuments(counts)), Long::sum));
+            isExact &= placement.arc().owners().stream().anyMatch(counts::containsKey)
+                    || (!placement.isChanging() && chargedNodeIds.isEmpty());
             // Only a leader knows the progress of the owners. One that did not answer may be that leader.
             boolean isLeaderless = !ledArcIds.contains(placement.arc().id())
                     && answeringNodeIds.containsAll(placement.arc().owners());
@@ -68,13 +116,9 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
             records.merge(status.nodeId(), status.backlogRecords(), Math::max);
             records.remove(status.nodeId(), 0L);
         }
-        for (Member member : topology.getCluster().members()) {
-            if (member.isLeaving()) {
-                records.putIfAbsent(member.id(), 1L);
-            }
-        }
+        leavingNodeIds.forEach(nodeId -> records.putIfAbsent(nodeId, 1L));
         records.keySet().removeIf(nodeId -> topology.findMember(nodeId) == null);
-        return new Backlog(records, topology.getCluster().isRebalancing());
+        return new Backlog(records, topology.getCluster().isRebalancing(), isExact);
     }
 
     /**
@@ -82,7 +126,8 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
      * arc counts its documents for each move or snapshot, because a receiver cannot know them. Any backlog that the topology shows counts as at least 1.
      */
     public static long computeNodeShare(Topology topology, Response.NodeStatus status) {
-        Backlog known = compute(topology, List.of(status));
+        Backlog known = compute(topology, List.of(status), Set.of(), /* includesUnplannedCopies= */ false);
+        Set<String> leavingNodeIds = findLeavingNodeIds(topology);
         long records = known.getRecords(status.nodeId());
         for (ReplicaStatus replica : status.replicas()) {
             Placement placement = topology.findPlacement(replica.arc().id());
@@ -92,6 +137,9 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
                                 .filter(target -> !replica.arc().owners().contains(target)
                                         || replica.snapshotReceiverIds().contains(target))
                                 .count();
+                records += replica.usage().documentCount()
+                        * listUnplannedCopies(topology, placement, leavingNodeIds)
+                                .size();
             }
         }
         return Math.max(records, Math.min(1, known.getTotalRecords()));
@@ -121,8 +169,36 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing) {
         }
     }
 
+    /**
+     * Returns the node that is charged for each copy of an arc that is needed but has no move yet, as while a dead node leaves it no
+     * receiver: a leaving owner, or after a raise of the replication factor the preferred leader.
+     */
+    private static List<String> listUnplannedCopies(
+            Topology topology, Placement placement, Set<String> leavingNodeIds) {
+        if (placement.arc().id() == Arc.CONTROLLER_ID) {
+            return List.of();
+        }
+        List<String> targets = placement.getTargetOwners();
+        int missingCount =
+                topology.getCluster().isRebalancing() ? topology.getSettings().replicationFactor() - targets.size() : 0;
+        return Stream.concat(
+                        targets.stream().filter(leavingNodeIds::contains),
+                        Collections.nCopies(Math.max(0, missingCount), placement.preferredLeader()).stream())
+                .toList();
+    }
+
+    private static Set<String> findLeavingNodeIds(Topology topology) {
+        return topology.getCluster().members().stream()
+                .filter(Member::isLeaving)
+                .map(Member::id)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static long countDocuments(Map<String, Long> documentCounts) {
+        return documentCounts.values().stream().reduce(0L, Math::max);
+    }
+
     private static long countMissingRecords(String nodeId, Map<String, Long> documentCounts) {
-        long arcDocumentCount = documentCounts.values().stream().reduce(0L, Math::max);
-        return Math.max(1, arcDocumentCount - documentCounts.getOrDefault(nodeId, 0L));
+        return Math.max(1, countDocuments(documentCounts) - documentCounts.getOrDefault(nodeId, 0L));
     }
 }

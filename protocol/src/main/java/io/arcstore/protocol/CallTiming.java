@@ -6,6 +6,4 @@ package io.arcstore.protocol;
  * @param ageMillis the time since the call started
  * @param maxWaitMillis the queueing delay after which the sender prefers a refusal
  */
-public record CallTiming(int ageMillis, int maxWaitMillis) {
-    public static final int FORMAT_VERSION = 5;
-}
+public record CallTiming(int ageMillis, int maxWaitMillis) {}

@@ -1,6 +1,8 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.Feature;
 import io.arcstore.model.Position;
+import io.arcstore.model.Since;
 import io.arcstore.model.Usage;
 import io.arcstore.model.format.Tag;
 import java.util.List;
@@ -65,6 +67,11 @@ public sealed interface ControllerResponse extends Response {
     record RootRanking(List<HotRoot> hottest, List<LargeRoot> largest) implements ControllerResponse {
         public static final RootRanking EMPTY = new RootRanking(List.of(), List.of());
     }
+
+    /** The indexes of {@code epoch}, in the order of their creation. */
+    @Tag(9108)
+    @Since(Feature.INDEXES)
+    record IndexList(long epoch, List<IndexStatus> indexes) implements ControllerResponse {}
 
     /** The rate at which documents of a root are written or deleted. */
     record HotRoot(Position root, double writesPerSecond) {}

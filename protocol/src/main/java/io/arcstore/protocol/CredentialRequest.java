@@ -6,7 +6,7 @@ import io.arcstore.model.format.Tag;
 public sealed interface CredentialRequest extends Request {
     /**
      * Asks for the {@link CredentialResponse.Permissions} of {@code token}. An invalid token gets UNAUTHENTICATED, and a
-     * node whose topology is older than {@code minEpoch} answers UNAVAILABLE.
+     * node whose topology is older than {@code minEpoch} answers UNAVAILABLE. The sender checks the expiry time.
      */
     @Tag(18731)
     record ResolveToken(String token, long minEpoch) implements CredentialRequest {

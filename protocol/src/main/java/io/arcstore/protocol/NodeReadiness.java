@@ -47,7 +47,7 @@ public record NodeReadiness(
                 recoveringArcIds.size(),
                 missingCount + leaderlessCount,
                 status.isDiskStalled(),
-                evidence != null && evidence.rivalEpoch() > 0);
+                evidence != null && evidence.stopsNode());
     }
 
     public boolean isReady() {

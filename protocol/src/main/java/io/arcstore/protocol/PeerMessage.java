@@ -1,10 +1,10 @@
 package io.arcstore.protocol;
 
-import io.arcstore.model.CompressionDictionary;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Position;
+import io.arcstore.model.Since;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.raft.RaftMessage;
 import java.util.List;
@@ -18,8 +18,6 @@ public sealed interface PeerMessage {
      * @param isPeriodic whether the sender is active and shares an arc with the receiver, and so expects heartbeats in return
      * @param isReceiving whether the sender has recently heard from the receiver
      * @param leadershipDigest a hash of the arcs and terms in which the sender leads the receiver
-     * @param delays null from a node of protocol 4
-     * @param lineage null from release 0.2.0
      */
     @Tag(5047)
     record Heartbeat(
@@ -28,7 +26,8 @@ public sealed interface PeerMessage {
             NodeHealth health,
             long leadershipDigest,
             @OptionalField(1) @Nullable DelayReport delays,
-            @OptionalField(7) @Nullable LogLineage lineage)
+            @OptionalField(7) @Nullable LogLineage lineage,
+            @OptionalField(8) @Nullable HeartbeatEcho echo)
             implements PeerMessage {}
 
     /** Sent when the digest of a heartbeat does not match; answered with {@link LedArcs}. */
@@ -56,8 +55,10 @@ public sealed interface PeerMessage {
      *
      * @param minIndex 0, or the index of a committed entry of the term {@code minTerm} that the snapshot must include
      * @param maxBytes 0 ends the transfer
-     * @param dictionaryIds only release 0.3.0 sets it, and it also accepts plain documents
+     * @param rowKey the encoded key from which the hidden rows continue, once all documents have arrived
+     * @param base asks for a {@link SnapshotChunk#delta}; all requests of a transfer have one, or none has
      */
+    @SuppressWarnings("ArrayRecordComponent")
     @Tag(9623)
     record SnapshotRequest(
             long arcId,
@@ -66,7 +67,10 @@ public sealed interface PeerMessage {
             long minTerm,
             int maxBytes,
             @Nullable Position after,
-            @OptionalField(1) @Since(5) @Nullable List<Integer> dictionaryIds)
+            @OptionalField(2) @Since(Feature.CHANGE_SETS) byte @Nullable [] rowKey,
+
+            @OptionalField(4) @Since(Feature.SNAPSHOT_DELTAS) @Nullable
+            SnapshotBase base)
             implements PeerMessage {}
 
     /**
@@ -75,7 +79,8 @@ public sealed interface PeerMessage {
      * @param areReadsSlow whether the reads of clients on the source are slow, so that the receiver should yield
      * @param isUrgent whether the receiver must not yield, because the source could not keep the log tail for that long
      * @param arcBytes the current size of the arc on the source
-     * @param encoded only release 0.3.0 sets it, and only if the request had dictionary ids
+     * @param delta the compressed difference from {@link SnapshotRequest#base}. It replaces the write results of the header, and the
+     *     documents and rows of the other fields.
      */
     @SuppressWarnings("ArrayRecordComponent")
     @Tag(62353)
@@ -89,18 +94,13 @@ public sealed interface PeerMessage {
             boolean areReadsSlow,
             boolean isUrgent,
             @OptionalField(1) long arcBytes,
-            @OptionalField(2) @Since(5) @Nullable EncodedDocuments encoded)
+
+            @OptionalField(3) @Since(Feature.CHANGE_SETS) @Nullable
+            SnapshotRows rows,
+
+            @OptionalField(4) @Since(Feature.SNAPSHOT_DELTAS)
+            byte @Nullable [] delta)
             implements PeerMessage {}
-
-    /** Only release 0.3.0 sends it, and needs no answer. */
-    @Tag(24001)
-    @Since(5)
-    record DictionaryQuery(long rank) implements PeerMessage {}
-
-    /** The answer of release 0.3.0 to a {@link DictionaryQuery}. */
-    @Tag(24002)
-    @Since(5)
-    record DictionaryUpdate(CompressionDictionary dictionary) implements PeerMessage {}
 
     /** Asks for a {@link TopologyUpdate}. */
     @Tag(40781)
@@ -133,8 +133,12 @@ public sealed interface PeerMessage {
 
     /** The process {@code incarnation} resumed a log of which the sender has seen a later state. */
     @Tag(1401)
-    @Since(5)
     record RollbackDetected(long incarnation) implements PeerMessage {}
+
+    /** The sender has learned that it is rolled back, and is about to give up its stores. The values describe its final state. */
+    @Tag(1402)
+    @Since(Feature.REPLICA_RECONCILIATION)
+    record RollbackNotice(LogLineage lineage, HeartbeatEcho echo) implements PeerMessage {}
 
     /** A request that one node makes of another. */
     @Tag(61025)

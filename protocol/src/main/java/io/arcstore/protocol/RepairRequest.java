@@ -1,10 +1,10 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Extent;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import io.arcstore.model.Split;
-import io.arcstore.model.format.Since;
+import io.arcstore.model.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.raft.LogPosition;
 import java.util.List;
@@ -16,10 +16,10 @@ public sealed interface RepairRequest extends Request {
      * Asks for the {@link RepairResponse.IntervalContents} of ascending {@code intervals}, once the receiver knows that the entry
      * {@code minIndex} of the term {@code minTerm} is committed.
      *
-     * @param includesState is set only by release 0.2.0, and is refused
+     * @param isUnused is false; it remains because it is a required component
      */
     @Tag(1300)
-    record ReadIntervals(long arcId, long minIndex, long minTerm, List<Interval> intervals, boolean includesState)
+    record ReadIntervals(long arcId, long minIndex, long minTerm, List<Interval> intervals, boolean isUnused)
             implements RepairRequest {}
 
     /**
@@ -36,17 +36,28 @@ public sealed interface RepairRequest extends Request {
             Position start,
             @Nullable Position end) implements RepairRequest {}
 
-    /** A leader of release 0.2.0 sends it before it logs {@code split}. The answer is {@link Response.Done}. */
-    @Tag(1303)
-    record ConfirmSplit(long arcId, long index, long term, Split split) implements RepairRequest {}
-
     /** Tells a replica that its documents in {@code interval}, or for null its state, differ from those of a majority. */
     @Tag(1302)
     record ReportDivergence(long arcId, @Nullable Interval interval) implements RepairRequest {}
 
+    /**
+     * Like {@link ComputeChecksum}, for the {@link RepairResponse.RowChecksum} of the hidden rows between two encoded keys.
+     *
+     * @param endKey null lets the receiver end after a chunk of rows
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    @Tag(1340)
+    @Since(Feature.CHANGE_SETS)
+    record ComputeRowChecksum(long arcId, long index, long term, byte[] startKey, byte @Nullable [] endKey)
+            implements RepairRequest {}
+
+    /** Tells a replica that its hidden rows of the positions in {@code owners} differ from those of a majority. */
+    @Tag(1341)
+    @Since(Feature.CHANGE_SETS)
+    record ReportRowDivergence(long arcId, Interval owners) implements RepairRequest {}
+
     /** Makes the receiver's replica apply nothing until a snapshot replaces it. {@link Response.Done} follows once that is durable. */
     @Tag(1304)
-    @Since(5)
     record FreezeReplica(long arcId) implements RepairRequest {}
 
     /**
@@ -54,12 +65,10 @@ public sealed interface RepairRequest extends Request {
      * has or may get a state of the arc, or if its placement of the arc is not that of {@code placementEpoch}.
      */
     @Tag(50854)
-    @Since(6)
     record FindRetainedRange(long arcId, long placementEpoch) implements RepairRequest {}
 
     /** Makes the receiver append every document that it can read in {@code intervals} to its saved file {@code fileId}. */
     @Tag(1305)
-    @Since(5)
     record SaveIntervals(long arcId, long fileId, int keyPrefix, List<Interval> intervals) implements RepairRequest {}
 
     /**
@@ -67,12 +76,10 @@ public sealed interface RepairRequest extends Request {
      * answer is the {@link RepairResponse.OutcomeList} of its unapplied entries.
      */
     @Tag(1306)
-    @Since(5)
     record PrepareReplay(long arcId, long fileId, List<Interval> lostIntervals) implements RepairRequest {}
 
     /** Makes the receiver's frozen replica apply the entries that {@code outcomes} decides, if its log has them all. */
     @Tag(1307)
-    @Since(6)
     record CatchUpReplica(long arcId, AppliedOutcomes outcomes) implements RepairRequest {}
 
     /**
@@ -80,7 +87,6 @@ public sealed interface RepairRequest extends Request {
      * that the arc has continued without that salvage.
      */
     @Tag(1308)
-    @Since(6)
     record LogSalvage(long arcId, LogPosition applied, long salvageId, List<Interval> lostIntervals)
             implements RepairRequest {}
 
@@ -89,7 +95,16 @@ public sealed interface RepairRequest extends Request {
      * up to {@code lastFinished}. The partition {@code arcId} may have lost them.
      */
     @Tag(1309)
-    @Since(6)
     record SaveBatchParts(
             long arcId, Extent extent, @Nullable TransactionId lastFinished) implements RepairRequest {}
+
+    /**
+     * Says that the sender's replica may depend on the rolled-back process {@code incarnation}. CONDITION_FAILED answers that the
+     * receiver's log is after {@code logEnd}, and {@link Response.Done} that the receiver has no replica, or no longer one, that can
+     * contradict the sender's.
+     */
+    @Tag(12381)
+    @Since(Feature.REPLICA_RECONCILIATION)
+    record ReconcileReplica(long arcId, String senderId, long incarnation, LogPosition logEnd)
+            implements RepairRequest {}
 }

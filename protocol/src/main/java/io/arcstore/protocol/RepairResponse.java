@@ -1,12 +1,13 @@
 package io.arcstore.protocol;
 
 import io.arcstore.model.Extent;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.SavedFile;
+import io.arcstore.model.Since;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +32,14 @@ public sealed interface RepairResponse extends Response {
             List<Interval> intervals,
             List<StoredDocument> documents,
             @Nullable Position continuation,
-            @OptionalField(1) @Nullable AppliedOutcomes outcomes)
+            @OptionalField(1) @Nullable AppliedOutcomes outcomes,
+            @OptionalField(2) @Since(Feature.CHANGE_SETS) boolean hasDamagedRows)
             implements RepairResponse {}
 
     /**
      * A hash of the positions, versions and texts of the documents before {@code end}, and the last version of their arc.
      *
-     * @param extent that of the replica, or null from a release before 0.3.1
+     * @param extent that of the replica
      */
     @Tag(1301)
     record Checksum(
@@ -47,9 +49,14 @@ public sealed interface RepairResponse extends Response {
             Position end,
             @OptionalField(1) @Nullable Extent extent) implements RepairResponse {}
 
+    /** A hash of the keys and values of the hidden rows before the encoded key {@code endKey}. */
+    @SuppressWarnings("ArrayRecordComponent")
+    @Tag(1340)
+    @Since(Feature.CHANGE_SETS)
+    record RowChecksum(long hash, long byteCount, byte[] endKey) implements RepairResponse {}
+
     /** The documents that a node keeps without a replica are those of {@code appliedIndex} and {@code lastVersion}; 0 if unknown. */
     @Tag(50854)
-    @Since(6)
     record RetainedRange(long appliedIndex, long lastVersion) implements RepairResponse {}
 
     /** How many files of a node were damaged. */
@@ -62,11 +69,9 @@ public sealed interface RepairResponse extends Response {
 
     /** The files in which overrides have saved documents on one node. */
     @Tag(1304)
-    @Since(5)
     record SavedFileList(List<SavedFile> files) implements RepairResponse {}
 
     /** The outcomes in the log of one replica, and in the logs of the arcs that its unapplied splits create. */
     @Tag(1305)
-    @Since(5)
     record OutcomeList(List<LoggedOutcomes> logs) implements RepairResponse {}
 }

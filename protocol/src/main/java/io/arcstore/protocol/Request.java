@@ -1,12 +1,18 @@
 package io.arcstore.protocol;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Feature;
 import io.arcstore.model.History;
 import io.arcstore.model.Position;
+import io.arcstore.model.RestoreRun;
+import io.arcstore.model.Since;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
+import io.arcstore.protocol.write.Statement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +26,9 @@ public sealed interface Request
                 BackupRequest,
                 Request.GetTopology,
                 Request.ReportHistory,
+                Request.ReportPosition,
                 Request.GetNodeStatus,
+                CallReport,
                 Request.Initialize,
                 Request.PrepareCreation,
                 Request.CompleteCreation,
@@ -29,21 +37,31 @@ public sealed interface Request
                 StatisticsRequest,
                 ControllerRequest,
                 CredentialRequest,
+                DictionaryRequest,
                 RepairRequest,
+                RecoveryRequest,
                 ScrubRequest,
+                ChangeRequest,
+                ArchiveRequest,
+                RestoreRequest,
                 Request.DescribeNode,
+                Request.GetIndexProgress,
+                Request.LookUp,
+                Request.ExpireBulkWrites,
+                CommitRequest,
                 PartitionRequest {
     /**
      * One linearizable snapshot of several scans; any voting owner answers with a {@link Response.ReadResult}.
      *
      * <p>With a {@code root}, all scans lie in its subtree. The request goes to the arc that encloses all scans or, if
-     * none does, to the arc that contains {@code root}, which coordinates the partitions. From format version 6 any partition does.
+     * none does, to any partition of {@code root}, which coordinates the others.
      *
      * <p>Without a root, the scans are clipped to the arc, and are refused unless {@code arcEpoch} is exactly its epoch.
      *
      * @param arcEpoch {@link Arc#getEpoch} of the descriptor that the sender routed by
      * @param cancellationId identifies this attempt in a {@link CancelRead}, or is 0
      * @param remainingTimeoutNanos how long the sender still waits for the result, or 0 if it does not say
+     * @param seenPosition the latest that the sender has seen of the arc; see {@link Response.PositionRefusal}
      */
     @Tag(52624)
     record Read(
@@ -52,12 +70,23 @@ public sealed interface Request
             @Nullable Position root,
             List<Scan> scans,
 
-            @OptionalField(1) @Since(PartitionStep.FORMAT_VERSION) @Nullable
-            PartitionStep partitionStep,
+            @OptionalField(1) @Nullable PartitionStep partitionStep,
 
             @OptionalField(2) long cancellationId,
-            @OptionalField(3) long remainingTimeoutNanos)
+            @OptionalField(3) long remainingTimeoutNanos,
+            @OptionalField(5) @Nullable ArcPosition seenPosition)
             implements Request {
+        public Read(
+                long arcId,
+                long arcEpoch,
+                @Nullable Position root,
+                List<Scan> scans,
+                @Nullable PartitionStep partitionStep,
+                long cancellationId,
+                long remainingTimeoutNanos) {
+            this(arcId, arcEpoch, root, scans, partitionStep, cancellationId, remainingTimeoutNanos, null);
+        }
+
         public Read(
                 long arcId,
                 long arcEpoch,
@@ -69,6 +98,11 @@ public sealed interface Request
 
         public Read(long arcId, long arcEpoch, @Nullable Position root, List<Scan> scans) {
             this(arcId, arcEpoch, root, scans, null);
+        }
+
+        public Read withSeenPosition(ArcPosition position) {
+            return new Read(
+                    arcId, arcEpoch, root, scans, partitionStep, cancellationId, remainingTimeoutNanos, position);
         }
     }
 
@@ -86,10 +120,7 @@ public sealed interface Request
 
     /** Ends the work on a {@link Read} of this connection whose result is no longer needed. Both get {@link Response.Done}. */
     @Tag(52625)
-    @Since(CancelRead.FORMAT_VERSION)
-    record CancelRead(long cancellationId) implements Request {
-        public static final int FORMAT_VERSION = 6;
-    }
+    record CancelRead(long cancellationId) implements Request {}
 
     /**
      * Asks a confirming voter for a {@link Response.ProbeResult}.
@@ -119,11 +150,16 @@ public sealed interface Request
      *     an attempt goes to a different arc than the one before, the sender lowers it to that arc's
      *     {@link Arc#firstIndex} at most. On STALE_FLOOR the sender takes the index of the refusal and retries, unless
      *     {@code isRetry}, in which case the outcome is unknown.
+     * @param statements replace {@code mutations}, which are then empty, if one of them has no form as a mutation
      * @param isRetry whether an earlier attempt may have been applied: it had no answer, or OUTCOME_UNKNOWN. From then
      *     on the sender reports only a result, a final refusal or OUTCOME_UNKNOWN.
      * @param timing null if the call has just started. It is never logged.
      * @param deadlineMillis the time of the node's clock for this connection from which the attempt must not be proposed, because its
      *     call may have ended; or {@link #NO_DEADLINE}. It is never logged.
+     * @param seenPosition as in a {@link Read}. It is never logged.
+     * @param unreachableLeaderId a leader that the sender cannot reach, and to which its followers are to relay the write. It is never logged.
+     * @param transaction present in a transaction, which always goes to the arc of its decider. {@code root} is then the root of that.
+     * @param restoreId the {@link RestoreRun} that sends it, or {@link RestoreRun#NO_ID}
      */
     @Tag(25408)
     record Write(
@@ -136,18 +172,27 @@ public sealed interface Request
             Position root,
             List<Mutation> mutations,
 
-            @OptionalField(1) @Since(CallTiming.FORMAT_VERSION) @Nullable
-            CallTiming timing,
+            @OptionalField(9) @Since(Feature.CHANGE_SETS) List<Statement> statements,
 
-            @OptionalField(2) @Since(Write.DEADLINE_VERSION) long deadlineMillis)
+            @OptionalField(1) @Nullable CallTiming timing,
+
+            @OptionalField(2) long deadlineMillis,
+
+            @OptionalField(5) @Since(Feature.ARC_POSITIONS) @Nullable
+            ArcPosition seenPosition,
+
+            @OptionalField(6) @Since(Feature.WRITE_RELAY) @Nullable
+            String unreachableLeaderId,
+
+            @OptionalField(10) @Since(Feature.CHANGE_SETS) @Nullable
+            TransactionHeader transaction,
+
+            @OptionalField(11) @Since(Feature.RESTORE_RUNS) long restoreId)
             implements Request {
         /** Is below the evicted index of every arc, so the attempt is never applied, and its refusal supplies a log index. */
         public static final long NO_LOW_WATERMARK = -1;
 
         public static final long NO_DEADLINE = 0;
-
-        /** The format version that has {@link #deadlineMillis}. */
-        public static final int DEADLINE_VERSION = 6;
 
         public Write(
                 long arcId,
@@ -161,19 +206,168 @@ public sealed interface Request
             this(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations, null, NO_DEADLINE);
         }
 
-        public Write withDeadline(long newDeadlineMillis) {
-            return new Write(
-                    arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations, timing, newDeadlineMillis);
+        public Write(
+                long arcId,
+                long arcEpoch,
+                RequestId id,
+                long lowWatermark,
+                boolean isRetry,
+                boolean isCrossArc,
+                Position root,
+                List<Mutation> mutations,
+                @Nullable CallTiming timing,
+                long deadlineMillis) {
+            this(
+                    arcId,
+                    arcEpoch,
+                    id,
+                    lowWatermark,
+                    isRetry,
+                    isCrossArc,
+                    root,
+                    mutations,
+                    List.of(),
+                    timing,
+                    deadlineMillis,
+                    null,
+                    null,
+                    null,
+                    RestoreRun.NO_ID);
         }
 
+        public Write withSeenPosition(@Nullable ArcPosition position) {
+            return new Write(
+                    arcId,
+                    arcEpoch,
+                    id,
+                    lowWatermark,
+                    isRetry,
+                    isCrossArc,
+                    root,
+                    mutations,
+                    statements,
+                    timing,
+                    deadlineMillis,
+                    position,
+                    unreachableLeaderId,
+                    transaction,
+                    restoreId);
+        }
+
+        public Write withUnreachableLeader(@Nullable String leaderId) {
+            return new Write(
+                    arcId,
+                    arcEpoch,
+                    id,
+                    lowWatermark,
+                    isRetry,
+                    isCrossArc,
+                    root,
+                    mutations,
+                    statements,
+                    timing,
+                    deadlineMillis,
+                    seenPosition,
+                    leaderId,
+                    transaction,
+                    restoreId);
+        }
+
+        public Write withDeadline(long newDeadlineMillis) {
+            return new Write(
+                    arcId,
+                    arcEpoch,
+                    id,
+                    lowWatermark,
+                    isRetry,
+                    isCrossArc,
+                    root,
+                    mutations,
+                    statements,
+                    timing,
+                    newDeadlineMillis,
+                    seenPosition,
+                    unreachableLeaderId,
+                    transaction,
+                    restoreId);
+        }
+
+        /** Removes the fields that are never logged. */
         public Write withoutTiming() {
-            return timing == null && deadlineMillis == NO_DEADLINE
+            return timing == null
+                            && deadlineMillis == NO_DEADLINE
+                            && seenPosition == null
+                            && unreachableLeaderId == null
                     ? this
-                    : new Write(arcId, arcEpoch, id, lowWatermark, isRetry, isCrossArc, root, mutations);
+                    : new Write(
+                            arcId,
+                            arcEpoch,
+                            id,
+                            lowWatermark,
+                            isRetry,
+                            isCrossArc,
+                            root,
+                            mutations,
+                            statements,
+                            null,
+                            NO_DEADLINE,
+                            null,
+                            null,
+                            transaction,
+                            restoreId);
+        }
+
+        public boolean isRestore() {
+            return restoreId != RestoreRun.NO_ID;
         }
 
         public boolean canTakeEffect() {
             return lowWatermark != NO_LOW_WATERMARK;
+        }
+
+        /** Returns the operations, whichever form they were sent in. */
+        public List<Statement> listStatements() {
+            return statements.isEmpty() ? Mutation.toStatements(mutations) : statements;
+        }
+
+        public Position getFirstPosition() {
+            return getPosition(0);
+        }
+
+        /** Returns the position whose arc decides the write and records its result. */
+        public Position getDeciderPosition() {
+            return transaction != null
+                    ? getPosition(transaction.deciderIndex())
+                    : isCrossArc ? root : getFirstPosition();
+        }
+
+        public boolean canSpanArcs() {
+            return isCrossArc || transaction != null;
+        }
+
+        private Position getPosition(int index) {
+            return statements.isEmpty()
+                    ? mutations.get(index).position()
+                    : statements.get(index).position();
+        }
+
+        /** Returns the size of the positions and arguments. */
+        public long countBytes() {
+            return Mutation.countBytes(mutations) + Statement.countBytes(statements);
+        }
+
+        public boolean isEnclosedBy(Extent extent) {
+            for (Mutation mutation : mutations) {
+                if (!extent.encloses(mutation.getInterval())) {
+                    return false;
+                }
+            }
+            for (Statement statement : statements) {
+                if (!extent.encloses(statement.getInterval())) {
+                    return false;
+                }
+            }
+            return true;
         }
     }
 
@@ -181,10 +375,20 @@ public sealed interface Request
      * Asks any node for a {@link Response.TopologyResult} since {@code baseEpoch}. Its epoch may be older than that.
      *
      * @param recoveryId that of the sender's {@link History}, or null. A node on another history answers with its whole topology.
+     * @param includesSecrets whether the sender is a node, which needs those of the archive. Only the root token gets them.
      */
     @Tag(328)
     record GetTopology(
-            long baseEpoch, @OptionalField(1) @Nullable Long recoveryId) implements Request {
+            long baseEpoch,
+            @OptionalField(1) @Nullable Long recoveryId,
+            @OptionalField(2) boolean includesSecrets) implements Request {
+        /** What a node asks through a client connection, if it will adopt the answer. */
+        public static final GetTopology FOR_NODE = new GetTopology(0, null, true);
+
+        public GetTopology(long baseEpoch, @Nullable Long recoveryId) {
+            this(baseEpoch, recoveryId, false);
+        }
+
         public GetTopology(long baseEpoch) {
             this(baseEpoch, null);
         }
@@ -212,6 +416,15 @@ public sealed interface Request
         }
     }
 
+    /**
+     * Tells a node of an acknowledged write whose arc has answered with a {@link Response.PositionRefusal}.
+     *
+     * @param isVerified whether the sender is a node that knows the write to be lost
+     */
+    @Tag(1321)
+    @Since(Feature.ARC_POSITIONS)
+    record ReportPosition(SignedPosition write, boolean isVerified) implements Request {}
+
     /** Asks a node for its own {@link Response.NodeStatus}. */
     @Tag(11890)
     record GetNodeStatus() implements Request {}
@@ -229,40 +442,73 @@ public sealed interface Request
 
     /** Makes a node that belongs to no cluster create its arcs of {@code topology} once it learns that the cluster exists. */
     @Tag(3342)
-    @Since(6)
     record PrepareCreation(TopologyDelta topology) implements Request {}
 
     /** Tells a node that {@code clusterId} exists. It has no effect on a node that was not prepared for that cluster. */
     @Tag(3343)
-    @Since(6)
     record CompleteCreation(String clusterId) implements Request {}
 
     /**
      * For one minute, lets the arcs of the node recover without {@code nodeIds} and without the controller.
      *
      * @param acceptsLogLoss whether they may also recover without entries that a majority of their owners has lost
-     * @param finalizesUpgrade whether the node first enables the formats of its release
      */
     @Tag(41201)
     record DeclareNodesLost(
-            List<String> nodeIds,
-            @OptionalField(1) boolean acceptsLogLoss,
-            @OptionalField(2) boolean finalizesUpgrade) implements Request {
+            List<String> nodeIds, @OptionalField(1) boolean acceptsLogLoss) implements Request {
         public DeclareNodesLost(List<String> nodeIds) {
             this(nodeIds, false);
         }
 
-        public DeclareNodesLost(List<String> nodeIds, boolean acceptsLogLoss) {
-            this(nodeIds, acceptsLogLoss, false);
-        }
-
         /** Returns whether the request declares the present disks the valid history, which an accepted log loss alone does not. */
         public boolean overridesEvidence() {
-            return !acceptsLogLoss || !nodeIds.isEmpty() || finalizesUpgrade;
+            return !acceptsLogLoss || !nodeIds.isEmpty();
         }
+    }
+
+    /**
+     * Asks the process of a node to end the deadlines of all writes that bulk writers have sent to it, also of those in transit. It
+     * answers with {@link Response.Done}, unless it cannot ensure that, or the sender may not know every member.
+     *
+     * @param clusterEpoch the epoch in which the members that the sender asks were last updated
+     */
+    @Tag(37519)
+    @Since(Feature.BULK_WRITE_EXPIRY)
+    record ExpireBulkWrites(long clusterEpoch) implements Request {
+        /** That of every bulk writer. */
+        public static final long WRITE_TIMEOUT_MILLIS = 10_000;
     }
 
     /** Asks the process of a node for its {@link Response.NodeDescription}. */
     @Tag(45327)
     record DescribeNode() implements Request {}
+
+    /** From the controller: asks a node for its {@link IndexProgress}. */
+    @Tag(9105)
+    @Since(Feature.INDEXES)
+    record GetIndexProgress() implements Request {}
+
+    /**
+     * Asks any node for one page of the query of a global index, as a {@link LookupResult}.
+     *
+     * @param permittedPrefixes limit the result unless there are none. The node replaces those with the prefixes of the token.
+     */
+    @Tag(9129)
+    @Since(Feature.GLOBAL_INDEXES)
+    record LookUp(
+            String index,
+            List<String> equalsJson,
+            int limit,
+            Selection selection,
+            @Nullable String cursor,
+            List<Coordinate> permittedPrefixes)
+            implements Request {
+        /** Returns the request as {@code token} may make it, or throws FORBIDDEN. */
+        public LookUp restrictTo(AccessToken token) {
+            permittedPrefixes.forEach(token::requireSubtree);
+            return permittedPrefixes.isEmpty()
+                    ? new LookUp(index, equalsJson, limit, selection, cursor, token.prefixes())
+                    : this;
+        }
+    }
 }

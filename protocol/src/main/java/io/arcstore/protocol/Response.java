@@ -3,29 +3,40 @@ package io.arcstore.protocol;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Member;
 import io.arcstore.model.Release;
+import io.arcstore.model.Since;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
+import io.arcstore.protocol.write.OperationResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link Request}. A {@code topologyEpoch} above the caller's own means that it should fetch a delta. */
 public sealed interface Response
         permits Response.ReadResult,
+                LookupResult,
+                IndexProgress,
                 Response.TentativeResult,
                 Response.ProbeResult,
                 Response.WriteResult,
                 Response.ErrorResponse,
+                Response.PositionRefusal,
                 Response.TopologyResult,
                 Response.NodeStatus,
                 Response.Done,
                 StatisticsResponse,
                 ControllerResponse,
                 CredentialResponse,
+                DictionaryRequest.Chunk,
                 RepairResponse,
+                ChangeResponse,
+                ArchiveResponse,
+                RestoreProgress,
+                ControllerLog,
+                CommitResponse,
                 Response.NodeDescription,
                 Response.PartitionResult,
                 Response.CaptureResult,
@@ -44,6 +55,8 @@ public sealed interface Response
      * @param appliedIndex a log index of the addressed arc, for the low watermark of later writes
      * @param nodes every node that took part
      * @param partitionState present exactly if the read had a {@link PartitionStep}
+     * @param position that of the addressed arc, for the {@link Request.Read#seenPosition} of later requests
+     * @param witnesses one for each partition that the node has read, if it has coordinated the read
      */
     @Tag(46858)
     record ReadResult(
@@ -51,10 +64,33 @@ public sealed interface Response
             long appliedIndex,
             List<String> nodes,
             List<ScanResult> results,
-            @OptionalField(1) PartitionStep.@Nullable State partitionState)
+            @OptionalField(1) PartitionStep.@Nullable State partitionState,
+            @OptionalField(5) @Nullable ArcPosition position,
+            @OptionalField(6) List<PartitionWitness> witnesses)
             implements Response {
+        public ReadResult(
+                long topologyEpoch,
+                long appliedIndex,
+                List<String> nodes,
+                List<ScanResult> results,
+                PartitionStep.@Nullable State partitionState) {
+            this(topologyEpoch, appliedIndex, nodes, results, partitionState, null, List.of());
+        }
+
         public ReadResult(long topologyEpoch, long appliedIndex, List<String> nodes, List<ScanResult> results) {
             this(topologyEpoch, appliedIndex, nodes, results, null);
+        }
+
+        public ReadResult withNodes(List<String> newNodes) {
+            return new ReadResult(topologyEpoch, appliedIndex, newNodes, results, partitionState, position, witnesses);
+        }
+
+        public ReadResult withResults(List<ScanResult> newResults) {
+            return new ReadResult(topologyEpoch, appliedIndex, nodes, newResults, partitionState, position, witnesses);
+        }
+
+        public ReadResult withPosition(ArcPosition newPosition) {
+            return new ReadResult(topologyEpoch, appliedIndex, nodes, results, partitionState, newPosition, witnesses);
         }
     }
 
@@ -84,6 +120,16 @@ public sealed interface Response
             @OptionalField(2) long coveredIndex,
             @OptionalField(3) boolean isNodeSlow)
             implements Response {
+        public TentativeResult withResult(ReadResult newResult) {
+            return new TentativeResult(
+                    newResult,
+                    leaderTerm,
+                    confirmingVoterIncarnationId,
+                    otherVoterIncarnationId,
+                    coveredIndex,
+                    isNodeSlow);
+        }
+
         public boolean isConfirmedBy(ProbeResult probe) {
             return formsQuorumWith(probe)
                     && (leaderTerm != 0
@@ -128,9 +174,47 @@ public sealed interface Response
         }
     }
 
-    /** The write is durable. Every document that it stored has {@code version}. */
+    /**
+     * The write is durable. Every document that it stored has {@code version}.
+     *
+     * @param partPositions of a transaction, those of its other arcs, as far as the decider knows them
+     */
     @Tag(42419)
-    record WriteResult(long topologyEpoch, long appliedIndex, long version) implements Response {}
+    record WriteResult(
+            long topologyEpoch,
+            long appliedIndex,
+            long version,
+            @OptionalField(9) List<OperationResult> results,
+            @OptionalField(5) @Nullable SignedPosition position,
+            @OptionalField(10) List<SignedPosition> partPositions)
+            implements Response {
+        public WriteResult(long topologyEpoch, long appliedIndex, long version) {
+            this(topologyEpoch, appliedIndex, version, List.of(), null, List.of());
+        }
+
+        public WriteResult withPosition(SignedPosition newPosition) {
+            return new WriteResult(topologyEpoch, appliedIndex, version, results, newPosition, partPositions);
+        }
+
+        public WriteResult withPartPositions(List<SignedPosition> newPositions) {
+            return new WriteResult(topologyEpoch, appliedIndex, version, results, position, newPositions);
+        }
+    }
+
+    /**
+     * The replica lacks the {@code seenPosition} of the request. It is behind, or the arc has continued from old disks.
+     *
+     * @param isApplied whether the request is a write that the arc has applied nevertheless
+     * @param partArcId the arc that lacks its position, if that is another arc of a transaction
+     */
+    @Tag(1321)
+    @Since(Feature.ARC_POSITIONS)
+    record PositionRefusal(
+            boolean isApplied, @OptionalField(1) @Nullable Long partArcId) implements Response {
+        public PositionRefusal(boolean isApplied) {
+            this(isApplied, null);
+        }
+    }
 
     /**
      * This attempt had no effect, unless {@code code} is OUTCOME_UNKNOWN.
@@ -140,6 +224,7 @@ public sealed interface Response
      * @param leaderHint the node believed to lead the addressed arc
      * @param routes descriptors that may be newer than those of the caller, and than any topology
      * @param nodes for a read, the nodes that took part before the refusal
+     * @param operationIndex for a write, the operation that has failed, if one is the cause
      */
     @Tag(6608)
     record ErrorResponse(
@@ -150,7 +235,8 @@ public sealed interface Response
             long appliedIndex,
             @Nullable String leaderHint,
             List<Arc> routes,
-            @OptionalField(1) List<String> nodes)
+            @OptionalField(1) List<String> nodes,
+            @OptionalField(9) @Nullable Integer operationIndex)
             implements Response {
         public ErrorResponse(
                 ErrorCode code,
@@ -160,11 +246,17 @@ public sealed interface Response
                 long appliedIndex,
                 @Nullable String leaderHint,
                 List<Arc> routes) {
-            this(code, message, isFinal, topologyEpoch, appliedIndex, leaderHint, routes, List.of());
+            this(code, message, isFinal, topologyEpoch, appliedIndex, leaderHint, routes, List.of(), null);
         }
 
         public ErrorResponse withNodes(List<String> newNodes) {
-            return new ErrorResponse(code, message, isFinal, topologyEpoch, appliedIndex, leaderHint, routes, newNodes);
+            return new ErrorResponse(
+                    code, message, isFinal, topologyEpoch, appliedIndex, leaderHint, routes, newNodes, operationIndex);
+        }
+
+        public ErrorResponse withCode(ErrorCode newCode) {
+            return new ErrorResponse(
+                    newCode, message, isFinal, topologyEpoch, appliedIndex, leaderHint, routes, nodes, operationIndex);
         }
 
         /** Creates a refusal of this attempt only, without routing information. */
@@ -183,6 +275,8 @@ public sealed interface Response
      * @param durableRequiredVersion the format version below which a release refuses the disk of the node
      * @param hasUnflushedTokens whether a crash would undo a change of the tokens up to {@code epoch}
      * @param isDiskStalled whether its disk makes no progress, so that its peers count it as unreachable
+     * @param unreachablePeerIds the nodes that share an arc with it and that it does not reach. Release 0.3.1 reports none.
+     * @param telemetry null from release 0.3.1, and between nodes
      */
     @Tag(33726)
     record NodeStatus(
@@ -197,7 +291,9 @@ public sealed interface Response
             @OptionalField(11) @Nullable StalenessEvidence stalenessEvidence,
             @OptionalField(3) @Nullable DiskSpace diskSpace,
             @OptionalField(12) boolean hasUnflushedTokens,
-            @OptionalField(21) boolean isDiskStalled)
+            @OptionalField(21) boolean isDiskStalled,
+            @OptionalField(22) List<String> unreachablePeerIds,
+            @OptionalField(30) @Nullable NodeTelemetry telemetry)
             implements Response {
         public NodeStatus(
                 String nodeId,
@@ -222,7 +318,28 @@ public sealed interface Response
                     stalenessEvidence,
                     diskSpace,
                     false,
-                    false);
+                    false,
+                    List.of(),
+                    null);
+        }
+
+        /** Returns this status with what only the process of the node can measure. */
+        public NodeStatus withMeasurements(List<CounterValue> allCounters, @Nullable NodeTelemetry newTelemetry) {
+            return new NodeStatus(
+                    nodeId,
+                    clusterId,
+                    epoch,
+                    backlogRecords,
+                    allCounters,
+                    replicas,
+                    release,
+                    durableRequiredVersion,
+                    stalenessEvidence,
+                    diskSpace,
+                    hasUnflushedTokens,
+                    isDiskStalled,
+                    unreachablePeerIds,
+                    newTelemetry);
         }
     }
 
@@ -235,23 +352,48 @@ public sealed interface Response
     record NodeDescription(Member member, @Nullable String clusterId) implements Response {}
 
     /**
-     * The part of one partition in a read. {@code lastVersion} changes with every write that its arc applies.
+     * The part of one partition in a read. {@code lastVersion} is its validation number, or in a backup the version of its last write.
      *
      * @param leaderHint where to send the next read, because only the leader can pause commits
+     * @param witness present in a linearizable read, once the cluster has {@link Feature#ARC_POSITIONS}
      */
     @Tag(43448)
     record PartitionResult(
             long lastVersion,
             List<String> nodes,
             List<ScanResult> results,
-            @Nullable String leaderHint) implements Response {}
+            @Nullable String leaderHint,
+            @OptionalField(1) @Nullable PartitionWitness witness,
+            @OptionalField(2) @Nullable IntentReport intents,
+            @OptionalField(3) @Nullable CapturedIntents capturedIntents)
+            implements Response {
+        public PartitionResult(
+                long lastVersion, List<String> nodes, List<ScanResult> results, @Nullable String leaderHint) {
+            this(lastVersion, nodes, results, leaderHint, null, null, null);
+        }
+
+        /** Returns what a {@link PartitionStep} or a {@link PartitionRequest} has read. */
+        public static PartitionResult ofScans(
+                long validationNumber,
+                List<String> nodes,
+                List<ScanResult> results,
+                @Nullable String leaderHint,
+                @Nullable IntentReport intents) {
+            return new PartitionResult(validationNumber, nodes, results, leaderHint, null, intents, null);
+        }
+    }
 
     /** The retained snapshots of all arcs of a {@link BackupRequest.CaptureInterval}. */
     @Tag(61184)
-    @Since(BackupRequest.CaptureInterval.FORMAT_VERSION)
     record CaptureResult(List<Snapshot> snapshots) implements Response {
         /** The node {@code nodeId} serves it to a {@link BackupRequest.ReadCapturedArc}. */
-        public record Snapshot(Arc arc, long snapshotId, long lastVersion, String nodeId) {}
+        public record Snapshot(
+                Arc arc,
+                long snapshotId,
+                long lastVersion,
+                String nodeId,
+                @OptionalField(1) List<VisibleIntent> visibleIntents,
+                @OptionalField(2) boolean hasWriteIntent) {}
     }
 
     /**
@@ -261,6 +403,6 @@ public sealed interface Response
      */
     @Tag(22319)
     record PrepareResponse(
-            PrepareResult prepareResult,
-            @OptionalField(1) @Since(6) List<PrepareResult.Failure> keyFailures) implements Response {}
+            PrepareResult prepareResult, @OptionalField(1) List<PrepareResult.Failure> keyFailures)
+            implements Response {}
 }

@@ -3,6 +3,7 @@ package io.arcstore.protocol;
 import io.arcstore.model.Limits;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.compression.CompressedJson;
 
 /**
  * The bytes that the scans of one read share, as counted by {@link #getReplyBytes}.
@@ -25,10 +26,10 @@ public record ScanLimit(long stopBytes, long maxBytes) {
         return new ScanLimit(stopBytes, stopBytes + MAX_DOCUMENT_REPLY_BYTES);
     }
 
-    /** Counts the coordinate in its native or its JSON form, whichever is longer. */
+    /** Counts the coordinate in its native or its JSON form, whichever is longer, and compressed text at its plain size. */
     public static long getReplyBytes(StoredDocument document) {
         int coordinateBytes =
                 Math.max(document.position().bytes().length, PositionCodec.countEscapedPathBytes(document.position()));
-        return (long) coordinateBytes + document.json().length + DOCUMENT_OVERHEAD_BYTES;
+        return (long) coordinateBytes + CompressedJson.getTextBytes(document.json()) + DOCUMENT_OVERHEAD_BYTES;
     }
 }

@@ -16,4 +16,9 @@ public interface Scheduler {
 
     /** Runs {@code task} once, no earlier than {@code delayNanos} from now. It cannot be cancelled. */
     void schedule(long delayNanos, Runnable task);
+
+    /** Returns the highest share of a core that the thread of the tasks has used for about a second, with a slow decay, or 0 if that is unknown. */
+    default double getUtilization() {
+        return 0;
+    }
 }

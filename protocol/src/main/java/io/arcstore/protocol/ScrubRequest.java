@@ -1,6 +1,5 @@
 package io.arcstore.protocol;
 
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 
 /** A step of {@code cluster scrub} on one node. The answer comes when the step is complete, which can take minutes. */
@@ -23,11 +22,9 @@ public sealed interface ScrubRequest extends Request {
 
     /** Asks what overrides have saved on the node. The answer is a {@link RepairResponse.SavedFileList}. */
     @Tag(1313)
-    @Since(5)
     record ListSavedFiles() implements ScrubRequest {}
 
     /** Saves the documents of the arc that the node retains without a replica. It changes nothing in the store. */
     @Tag(1314)
-    @Since(5)
     record SaveRetainedRanges(long arcId) implements ScrubRequest {}
 }

@@ -45,7 +45,7 @@ class ResumeBlockersTest {
         Response.NodeStatus status =
                 new Response.NodeStatus("n1", clusterId, 1, 0, List.of(), List.of(), null, 0, null, space);
         return ResumeBlockers.findNodeBlockers(
-                topology, List.of(status), new Backlog(Map.of("n1", backlogRecords), false));
+                topology, List.of(status), new Backlog(Map.of("n1", backlogRecords), false, true));
     }
 
     private static Placement createPlacement(long arcId, Extent extent) {

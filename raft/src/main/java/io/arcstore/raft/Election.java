@@ -44,6 +44,9 @@ final class Election {
     /** The latest log end among the candidates that this replica has refused while it had no state. */
     private @Nullable LogPosition bestRefusedEnd;
 
+    /** When a majority with whole logs first lacked only unreachable nodes, since the last leader. */
+    private @Nullable Long wholeMajorityNanos;
+
     private static final class Round {
         final VoteRequest request;
         final boolean hasTermGap;
@@ -112,6 +115,7 @@ final class Election {
     }
 
     void onLeaderFound() {
+        wholeMajorityNanos = null;
         bestRefusedEnd = null;
         isBlockedByOldCopies = false;
         isBlockedByLogLoss = false;
@@ -240,6 +244,9 @@ final class Election {
         Membership membership = Objects.requireNonNull(findElectorate());
         boolean hasLostNodes = !host.getLostNodes().isEmpty();
         Outcome outcome = counted.voteTracker.getOutcome(membership, getRequiredNodes(), host.getLostNodes());
+        if (outcome == Outcome.INSUFFICIENT && !hasLostNodes && isMajorityTrusted(counted.voteTracker, membership)) {
+            outcome = Outcome.TRUSTED_MAJORITY;
+        }
         if (outcome == Outcome.INSUFFICIENT) {
             reportLostMove(counted.voteTracker, membership);
             return;
@@ -269,16 +276,37 @@ final class Election {
         } else if (counted.hasTermGap && !counted.isConfirming) {
             counted.isConfirming = true;
             long confirmedRoundId = counted.request.round();
-            int voteCount = counted.voteTracker.getVoteCount();
-            host.confirmInvolvedNodes(() -> {
+            List<String> voterIds = counted.voteTracker.getVoterIds();
+            host.confirmInvolvedNodes(voterIds, () -> {
                 // A vote that arrived after the confirmation began is not covered by it.
                 if (round != null
                         && round.request.round() == confirmedRoundId
-                        && round.voteTracker.getVoteCount() == voteCount) {
+                        && round.voteTracker.getVoterIds().equals(voterIds)) {
                     countVotes(round, true);
                 }
             });
         }
+    }
+
+    private boolean isMajorityTrusted(VoteTracker votes, Membership electorate) {
+        long delayNanos = host.getAutoRecoveryDelayNanos();
+        if (delayNanos == 0
+                || !votes.hasWholeMajority(electorate)
+                || !electorate.equals(findCurrentMembership())
+                || lacksReachableNode(votes)) {
+            return false;
+        }
+        if (wholeMajorityNanos == null) {
+            wholeMajorityNanos = host.getNanos();
+        }
+        return host.getNanos() - wholeMajorityNanos >= delayNanos;
+    }
+
+    /** A reachable node that has not voted may hold a later log. */
+    private boolean lacksReachableNode(VoteTracker votes) {
+        List<String> voterIds = votes.getVoterIds();
+        return getRequiredNodes().stream()
+                .anyMatch(nodeId -> replica.isReachable(nodeId) && !voterIds.contains(nodeId));
     }
 
     private void updateBlockedFlags(VoteTracker votes, Membership electorate, Outcome outcome) {
@@ -301,8 +329,7 @@ final class Election {
     }
 
     private boolean needsAcceptedLoss(VoteTracker votes, Membership electorate) {
-        return (votes.mayHaveLostCommit(electorate) && (!host.isLogLossAccepted() || votes.isLossRefused()))
-                || (!host.canRecoverLostCommits() && !votes.coversEveryCommit(electorate));
+        return votes.mayHaveLostCommit(electorate) && (!host.isLogLossAccepted() || votes.isLossRefused());
     }
 
     /** After a reboot an old disk votes as a whole log, so any override counts. */

@@ -73,6 +73,13 @@ final class Leader {
         return progress != null && progress.hasReached(index) ? new Voter(nodeId, progress.getIncarnationId()) : null;
     }
 
+    /** Returns the instance on {@code nodeId} if the pacing delays its catch-up, or null. */
+    @Nullable
+    Voter findPacedInstance(String nodeId) {
+        Progress progress = followers.get(nodeId);
+        return progress != null && progress.isDelayedByPacing() ? new Voter(nodeId, progress.getIncarnationId()) : null;
+    }
+
     boolean hasApplyBacklog(String nodeId) {
         Progress progress = followers.get(nodeId);
         return progress != null && progress.hasApplyBacklog();
@@ -189,7 +196,9 @@ final class Leader {
     boolean tick() {
         boolean isActive = reconfiguration.tick();
         updateAwaitedIndex();
-        updateFollowers();
+        if (!hasOnlyMembersAsFollowers()) {
+            updateFollowers();
+        }
         long retainIndex = getRetainIndex();
         for (Progress progress : followers.values()) {
             isActive |= progress.tick(retainIndex);
@@ -221,6 +230,24 @@ final class Leader {
             return progress.getMatchIndex(voter);
         }
         return voter.equals(replica.self) ? replica.persistence.getDurableIndex() : 0;
+    }
+
+    /** Returns true only if {@link #updateFollowers} would change nothing. Each tick asks, so it builds no list. */
+    private boolean hasOnlyMembersAsFollowers() {
+        Membership membership = replica.getMembership();
+        if (membership.isJoint() || replica.getTargetConfiguration().epoch() > membership.epoch()) {
+            return false;
+        }
+        int followerCount = 0;
+        for (int index = 0; index < membership.getVoterCount(); index++) {
+            String nodeId = membership.getVoter(index).nodeId();
+            if (followers.containsKey(nodeId)) {
+                followerCount++;
+            } else if (!nodeId.equals(replica.self.nodeId())) {
+                return false;
+            }
+        }
+        return followerCount == followers.size();
     }
 
     /** Replicates to the members and, as learners, to the future owners. Former members stay until their removal commits. */

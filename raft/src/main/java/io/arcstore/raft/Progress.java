@@ -17,6 +17,7 @@ final class Progress {
     private static final long UNKNOWN_INCARNATION_ID = Voter.DEMOTED;
     private static final int MAX_APPEND_BYTES = 1 << 20;
     private static final int MAX_UNACKNOWLEDGED_BYTES = 8 << 20;
+    private static final int MIN_WINDOW_BYTES = 32 << 10;
     private static final int MAX_UNPACED_BYTES = 16 << 10;
     private static final int CATCH_UP_STEP_BYTES = 64 << 10;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -40,11 +41,22 @@ final class Progress {
     /** The index that all followers had acknowledged to the previous leader, until this node rejects an append. */
     private long inheritedMatchIndex;
 
+    /**
+     * The limit of unacknowledged bytes. A saturated node drops appends, so after a rejection it is what the node has accepted since the
+     * previous one. It then grows by each accepted byte.
+     */
+    private long windowBytes = MAX_UNACKNOWLEDGED_BYTES;
+
+    private long acceptedBytesSinceRejection = MAX_UNACKNOWLEDGED_BYTES;
+
     private boolean needsSnapshot;
     private boolean isPaced;
 
     /** While paced, how many bytes at the end of the log may stay unsent. */
     private long withheldBytes;
+
+    /** Whether {@link RaftHost#admitCatchUp} refused withheld bytes in the last tick. */
+    private boolean isThrottled;
 
     private long sentCommitIndex;
     private long acknowledgedCommitIndex;
@@ -86,6 +98,11 @@ final class Progress {
         return !isProbing && matchIndex >= index && replica.isReachable(nodeId);
     }
 
+    /** Returns whether the log of the node matches, and it lacks committed entries because of the pacing. */
+    boolean isDelayedByPacing() {
+        return isPaced && isThrottled && !isProbing && replica.isReachable(nodeId);
+    }
+
     boolean hasApplyBacklog() {
         return hasApplyBacklog;
     }
@@ -104,6 +121,9 @@ final class Progress {
         hasApplyBacklog = accepted.hasApplyBacklog();
         acknowledgedCommitIndex = Math.max(acknowledgedCommitIndex, accepted.commitIndex());
         if (isProbing || accepted.matchIndex() > matchIndex) {
+            if (acceptedBytesSinceRejection < MAX_UNACKNOWLEDGED_BYTES) {
+                growWindow(accepted.matchIndex());
+            }
             matchIndex = Math.max(matchIndex, accepted.matchIndex());
             sentIndex = isProbing ? Math.max(matchIndex, log.getBaseIndex()) : Math.max(matchIndex, sentIndex);
             isProbing = false;
@@ -111,11 +131,22 @@ final class Progress {
         }
     }
 
+    private void growWindow(long acceptedIndex) {
+        long byteCount = acceptedIndex > matchIndex ? log.getByteCount(matchIndex, acceptedIndex) : 0;
+        acceptedBytesSinceRejection += byteCount;
+        windowBytes = Math.min(windowBytes + byteCount, MAX_UNACKNOWLEDGED_BYTES);
+    }
+
     void onRejected(AppendRejected rejected, long retainIndex) {
         changeInstanceIfNew(rejected.incarnationId());
         boolean isStale = isProbing ? rejected.previousIndex() != sentIndex : rejected.previousIndex() < matchIndex;
         if (!isStale) {
             inheritedMatchIndex = 0;
+            if (!isProbing) {
+                windowBytes =
+                        Math.min(Math.max(acceptedBytesSinceRejection, MIN_WINDOW_BYTES), MAX_UNACKNOWLEDGED_BYTES);
+                acceptedBytesSinceRejection = 0;
+            }
             isProbing = true;
             sentIndex = Math.min(Math.max(rejected.hintIndex(), log.getBaseIndex()), log.getLastIndex());
             // If the same index would be probed again, the node needs a snapshot, and only the retry timer probes it.
@@ -156,6 +187,7 @@ final class Progress {
             isPaced = false;
         } else if (!isPaced) {
             isPaced = true;
+            isThrottled = false;
             withheldBytes = countMissedBytes();
         }
     }
@@ -170,13 +202,13 @@ final class Progress {
                     isPaced ? log.getByteCount(sentIndex, log.getLastIndex()) - withheldBytes : MAX_APPEND_BYTES;
             if (sentIndex < log.getBaseIndex()) {
                 sendEmptyAppend(retainIndex);
-            } else if (dueBytes > 0 && log.getByteCount(matchIndex, sentIndex) < MAX_UNACKNOWLEDGED_BYTES) {
+            } else if (dueBytes > 0 && log.getByteCount(matchIndex, sentIndex) < windowBytes) {
                 if (matchIndex == sentIndex) {
                     retryDeadlineNanos = replica.host.getNanos() + RETRY_NANOS;
                 }
                 LogSlice slice;
                 try {
-                    slice = log.getSlice(sentIndex, Math.min(dueBytes, MAX_APPEND_BYTES));
+                    slice = log.getSlice(sentIndex, Math.min(dueBytes, Math.min(windowBytes, MAX_APPEND_BYTES)));
                 } catch (UnreadableEntryException unreadable) {
                     // The entry is about to be compacted, and the node then gets a snapshot.
                     return;
@@ -232,6 +264,7 @@ final class Progress {
                 && replica.host.admitCatchUp(Math.min(withheldBytes, CATCH_UP_STEP_BYTES))) {
             withheldBytes = Math.max(0, withheldBytes - CATCH_UP_STEP_BYTES);
         }
+        isThrottled = withheldBytes > 0;
         if (replica.host.getNanos() - retryDeadlineNanos >= 0) {
             sendEmptyAppend(retainIndex);
         }

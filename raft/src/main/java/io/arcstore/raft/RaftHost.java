@@ -59,15 +59,18 @@ public interface RaftHost {
     /** Returns the nodes that may hold a voting replica, by the topology known here. */
     List<String> getInvolvedNodes();
 
-    /** Calls {@code onCurrent} once {@link #getInvolvedNodes} reflects every epoch committed before this call, or never. */
-    void confirmInvolvedNodes(Runnable onCurrent);
+    /**
+     * Calls {@code onCurrent} once {@link #getInvolvedNodes} has every node that may hold a commit which {@code voterIds} lack, or never.
+     * It may call it twice.
+     */
+    void confirmInvolvedNodes(List<String> voterIds, Runnable onCurrent);
+
+    /** Returns how long a majority of restarted voters waits for the unreachable nodes before its disks are trusted, or 0 for never. */
+    long getAutoRecoveryDelayNanos();
 
     /** Returns the voters, without incarnation ids, of the last move that the topology shows as complete, or null. */
     @Nullable
     Membership findPlacedMembership();
-
-    /** Returns false while some replica may be unable to apply the result of {@link #createRecoveryCommand}. */
-    boolean canRecoverLostCommits();
 
     /** Returns the command that must precede all others in a term whose leader may lack committed entries, or null. */
     byte @Nullable [] createRecoveryCommand();

@@ -23,7 +23,7 @@ public final class RaftLog {
     private static final int INITIAL_CAPACITY = 16;
     private static final int COMPACTED_KEY_COUNT = 32;
     /** The slot, the byte offset and the address, with the unused capacity of their arrays. */
-    private static final int SPILLED_ENTRY_BYTES = 28;
+    public static final int SPILLED_ENTRY_BYTES = 28;
 
     /** A ring buffer: entry {@code i} is in slot {@code i % length}. */
     private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
@@ -193,21 +193,28 @@ public final class RaftLog {
     }
 
     /**
-     * Like {@link #findLastAffecting}, but also searches the last compacted entries, so the result may be below the base index.
-     * A leader compacts an entry before its followers have applied it.
+     * Copies the keys of the uncommitted entries and of the last {@code committedCount} others, but at most {@code maxCount}. They include
+     * compacted entries, because a leader compacts an entry before its followers have applied it.
      */
-    public long findLastAffectingWithCompacted(long key, long afterIndex, int maxScannedEntries) {
-        long index = findLastAffecting(key, afterIndex, maxScannedEntries);
-        if (index != baseIndex || key == Entry.ALL_KEYS) {
-            return index;
+    public RecentKeys copyRecentKeys(int committedCount, int maxCount) {
+        long[] keys = new long[(int) Math.min(Math.min(maxCount, lastIndex), lastIndex - commitIndex + committedCount)];
+        for (int offset = 0; offset < keys.length; offset++) {
+            keys[offset] = getAffectedKey(lastIndex - keys.length + 1 + offset);
         }
-        for (; index > afterIndex; index--) {
-            long entryKey = compactedKeys[Math.floorMod(index, COMPACTED_KEY_COUNT)];
-            if (index <= baseIndex - COMPACTED_KEY_COUNT || entryKey == key || entryKey == Entry.ALL_KEYS) {
-                return index;
-            }
+        return new RecentKeys(lastIndex, getLastTerm(), keys);
+    }
+
+    private long getAffectedKey(long index) {
+        if (index <= baseIndex) {
+            return index <= baseIndex - COMPACTED_KEY_COUNT
+                    ? Entry.ALL_KEYS
+                    : compactedKeys[Math.floorMod(index, COMPACTED_KEY_COUNT)];
         }
-        return 0;
+        Entry entry = getSlotEntry(index);
+        if (entry.membership() != null) {
+            return Entry.ALL_KEYS;
+        }
+        return entry.command().length == 0 ? RecentKeys.NO_KEY : entry.key();
     }
 
     /**

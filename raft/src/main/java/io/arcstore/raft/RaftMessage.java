@@ -1,7 +1,6 @@
 package io.arcstore.raft;
 
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.util.List;
 
@@ -74,11 +73,9 @@ public sealed interface RaftMessage {
      * @param startsCheck whether the receiver is to check the leader too
      */
     @Tag(27701)
-    @Since(5)
     record LatencyProbe(long term, long sentNanos, boolean startsCheck) implements RaftMessage {}
 
     /** Returns the {@code sentNanos} of a {@link LatencyProbe}, with the verdict of the sender's own check. */
     @Tag(27702)
-    @Since(5)
     record LatencyReply(long term, long sentNanos, boolean isLeaderLate) implements RaftMessage {}
 }

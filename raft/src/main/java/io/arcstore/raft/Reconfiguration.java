@@ -2,6 +2,7 @@ package io.arcstore.raft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,9 @@ final class Reconfiguration {
                         !replica.isReachable(nodeId) && !current.getNodeIds().containsAll(nodeIds);
                 if (isAbsentFromMove || replica.host.getPeerState(nodeId) == PeerState.DEMOTABLE) {
                     voter = new Voter(nodeId, Voter.DEMOTED);
+                } else if (voter.isDemoted()) {
+                    // Pacing ends when the quorum needs a voter, but a demoted one cannot be admitted without a quorum.
+                    voter = Objects.requireNonNullElse(leader.findPacedInstance(nodeId), voter);
                 }
             }
             voters.add(voter);

@@ -25,7 +25,9 @@ final class VoteTracker {
          * Every node that can hold a replica voted, so the candidate is as up to date as any surviving current copy.
          * That list of nodes must be confirmed after the votes, because an emptied former owner also votes.
          */
-        ALL_NODES
+        ALL_NODES,
+        /** A majority of the voters has whole logs, which the configuration declares current. It needs the same confirmation. */
+        TRUSTED_MAJORITY
     }
 
     private final Map<String, Long> incarnationIds = new LinkedHashMap<>();
@@ -78,8 +80,15 @@ final class VoteTracker {
                 voter -> nodesWithWholeLog.contains(voter.nodeId()) && !nodesWithOldCopy.contains(voter.nodeId()));
     }
 
-    int getVoteCount() {
-        return incarnationIds.size();
+    /** Returns whether a majority has voted with whole logs, and no vote is known to come from an old or a damaged disk. */
+    boolean hasWholeMajority(Membership membership) {
+        return nodesWithOldCopy.isEmpty()
+                && nodesWithLostEntries.isEmpty()
+                && membership.hasQuorum(voter -> nodesWithWholeLog.contains(voter.nodeId()));
+    }
+
+    List<String> getVoterIds() {
+        return List.copyOf(incarnationIds.keySet());
     }
 
     Outcome getOutcome(Membership membership, List<String> requiredNodes, List<String> lostNodes) {

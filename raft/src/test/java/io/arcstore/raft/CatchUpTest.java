@@ -43,6 +43,27 @@ class CatchUpTest {
     }
 
     @Test
+    void followerThatDropsAppendsIsNotSentItsWholeBacklogAtEachRetry() {
+        leader.catchUpBudgetBytes = Long.MAX_VALUE;
+        group.shouldHold = envelope -> envelope.receiverId().equals("c")
+                && envelope.message() instanceof RaftMessage.Append append
+                && !append.entries().isEmpty();
+        long deadlineNanos = group.nowNanos + TimeUnit.SECONDS.toNanos(2);
+        while (group.nowNanos < deadlineNanos) {
+            group.runTick();
+        }
+
+        int droppedEntryCount = group.heldMessages.stream()
+                .mapToInt(envelope ->
+                        ((RaftMessage.Append) envelope.message()).entries().size())
+                .sum();
+        assertThat(droppedEntryCount).isBetween(MISSED_ENTRY_COUNT, 4 * MISSED_ENTRY_COUNT);
+        group.shouldHold = envelope -> false;
+        group.run();
+        assertThat(follower.getCommittedCommands()).hasSize(MISSED_ENTRY_COUNT);
+    }
+
+    @Test
     void newEntriesDoNotIncreaseTheLag() {
         for (int count = 0; count < 30; count++) {
             leader.propose(COMMAND);
@@ -64,6 +85,25 @@ class CatchUpTest {
         }
 
         assertThat(leader.replica.getLog().getCommitIndex()).isGreaterThanOrEqualTo(index);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void demotedFollowerFormsAQuorumBeforeItsPacedCatchUpEnds(String lostNodeId) {
+        group.isolate("c", PeerState.DEMOTABLE);
+        group.run();
+        assertThat(leader.getMembership().voters()).contains(new Voter("c", Voter.DEMOTED));
+        group.reconnect("c");
+        group.run();
+        assertThat(follower.getCommittedCommands().size()).isLessThan(MISSED_ENTRY_COUNT);
+        assertThat(leader.replica.getLiveVoters()).containsExactly("a", "b");
+
+        group.isolate(lostNodeId);
+        group.run();
+        assertThat(group.getLeaderIds()).hasSize(1);
+        group.propose("y");
+
+        assertThat(follower.getCommittedCommands().size()).isEqualTo(MISSED_ENTRY_COUNT + 1);
     }
 
     @Test

@@ -75,14 +75,19 @@ class RaftLogTest {
         log.commitTo(100);
         log.compactTo(99);
 
-        assertThat(log.findLastAffectingWithCompacted(100, 80, 10)).isEqualTo(100);
-        assertThat(log.findLastAffectingWithCompacted(90, 80, 10)).isEqualTo(90);
-        assertThat(log.findLastAffectingWithCompacted(80, 80, 10)).isZero();
-        assertThat(log.findLastAffectingWithCompacted(5, 0, 10)).isEqualTo(99 - 32);
-        assertThat(log.findLastAffectingWithCompacted(Entry.ALL_KEYS, 80, 10)).isEqualTo(100);
+        RecentKeys keys = log.copyRecentKeys(50, 1000);
+        assertThat(keys.findAffectingBound(100, 80)).isEqualTo(100);
+        assertThat(keys.findAffectingBound(90, 80)).isEqualTo(90);
+        assertThat(keys.findAffectingBound(79, 80)).isEqualTo(80);
+        assertThat(keys.findAffectingBound(5, 0)).isEqualTo(99 - 32);
+        assertThat(keys.findAffectingBound(Entry.ALL_KEYS, 80)).isEqualTo(100);
+        assertThat(log.copyRecentKeys(10, 1000).findAffectingBound(5, 0)).isEqualTo(90);
+        assertThat(log.copyRecentKeys(10, 4).findAffectingBound(5, 0)).isEqualTo(96);
+        assertThat(keys.isCopyOf(log)).isTrue();
 
         log.reset(200, 1);
-        assertThat(log.findLastAffectingWithCompacted(5, 190, 10)).isEqualTo(200);
+        assertThat(keys.isCopyOf(log)).isFalse();
+        assertThat(log.copyRecentKeys(50, 1000).findAffectingBound(5, 190)).isEqualTo(200);
     }
 
     private void replaySlice(long previousIndex, int entryCount, long term, long appliedIndex) {

@@ -121,11 +121,6 @@ final class ScriptedNode implements RaftHost {
     }
 
     @Override
-    public boolean canRecoverLostCommits() {
-        return true;
-    }
-
-    @Override
     public boolean isRollbackAccepted() {
         return false;
     }
@@ -156,7 +151,12 @@ final class ScriptedNode implements RaftHost {
     }
 
     @Override
-    public void confirmInvolvedNodes(Runnable onCurrent) {
+    public long getAutoRecoveryDelayNanos() {
+        return 0;
+    }
+
+    @Override
+    public void confirmInvolvedNodes(List<String> voterIds, Runnable onCurrent) {
         if (group.isControllerAvailable) {
             pendingWrites.add(onCurrent);
         }

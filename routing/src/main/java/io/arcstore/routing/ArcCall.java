@@ -2,8 +2,10 @@ package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Placement;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SignedPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +34,9 @@ abstract class ArcCall extends Call {
         super(context.dispatcher(), timeoutNanos);
         this.context = context;
         this.target = target;
-        this.selection = target == ArcTarget.LEADER ? new LeaderSelection(context) : new HedgedSelection(context);
+        this.selection = target == ArcTarget.LEADER
+                ? new LeaderSelection(context, startNanos)
+                : new HedgedSelection(context, startNanos);
         this.callback = callback;
     }
 
@@ -76,6 +80,11 @@ abstract class ArcCall extends Call {
         dispatcher.abandonAttempts(this);
     }
 
+    /** Returns whether the call ends with OVERLOADED before it is sent to a peer that would answer too late. */
+    boolean isRefusedByLongQueue() {
+        return true;
+    }
+
     static boolean isRetryable(ErrorCode code) {
         return isLeadershipDoubtful(code) || code == ErrorCode.STALE_EPOCH;
     }
@@ -91,7 +100,7 @@ abstract class ArcCall extends Call {
         Route route = context.table().getRoute(arc);
         Peer peer = selection.selectPeer(this, route, nowNanos);
         if (peer != null) {
-            if (isFirstAttempt && peer.queue.isTooLong(getTimeoutNanos(), nowNanos)) {
+            if (isFirstAttempt && isRefusedByLongQueue() && peer.queue.isTooLong(getTimeoutNanos(), nowNanos)) {
                 complete(
                         arc,
                         Response.ErrorResponse.of(
@@ -103,9 +112,11 @@ abstract class ArcCall extends Call {
                 complete(arc, Response.ErrorResponse.of(ErrorCode.STALE_EPOCH, "arc " + arc.id() + " has changed"));
                 return deadlineNanos;
             }
-            dispatcher.send(this, peer, request, arc, nowNanos);
+            dispatcher.send(this, peer, context.table().getSeenPositions().addPosition(request, arc), arc, nowNanos);
         }
-        if (pendingAttempts.isEmpty() || nowNanos - startNanos >= REFRESH_AGE_NANOS) {
+        if (selection.retries.isInOutage(route, nowNanos)) {
+            context.monitor().refreshTopologyInOutage(nowNanos);
+        } else if (pendingAttempts.isEmpty() || nowNanos - startNanos >= REFRESH_AGE_NANOS) {
             context.monitor().refreshTopology(null, nowNanos);
         }
         return selection.getWakeNanos(this, nowNanos);
@@ -114,6 +125,17 @@ abstract class ArcCall extends Call {
     @Override
     final void onResponse(Attempt attempt, Response response, long nowNanos) {
         Arc arc = Objects.requireNonNull(attempt.arc);
+        if (response instanceof Response.PositionRefusal refusal) {
+            // A node that is cut off from its peers is behind in all its arcs, and its probes confirm no read either.
+            attempt.peer.readScore.recordAttempt(TailScore.SLOW, nowNanos);
+            attempt.peer.probeScore.recordAttempt(TailScore.SLOW, nowNanos);
+            Arc refusing = refusal.partArcId() == null
+                    ? arc
+                    : Objects.requireNonNullElse(findDescriptor(refusal.partArcId()), arc);
+            onResponse(attempt, context.monitor().reportRefusedPosition(refusing, refusal, nowNanos), nowNanos);
+            return;
+        }
+        context.table().getSeenPositions().recordResponse(arc, response);
         Route route = context.table().getRoute(arc);
         recordContact(attempt.peer);
         if (response instanceof Response.ErrorResponse received) {
@@ -126,6 +148,9 @@ abstract class ArcCall extends Call {
             lastProblem = attempt.peer + " answered " + errorResponse.code() + ": " + errorResponse.message();
             if (errorResponse.code() != ErrorCode.STALE_EPOCH || isLastArc(arc)) {
                 selection.onRefusal(this, attempt.peer, nowNanos);
+            }
+            if (isUnserved(errorResponse.code())) {
+                selection.retries.recordRefusal(route, nowNanos);
             }
             if (target == ArcTarget.ANY_OWNER && isLeadershipDoubtful(errorResponse.code())) {
                 route.excludePeer(attempt.peer, nowNanos);
@@ -149,6 +174,12 @@ abstract class ArcCall extends Call {
             // It may be lower, after the arc has lost entries. A watermark above the log would hide an eviction.
             route.lowWatermark = result.appliedIndex();
             learnProgress(attempt, route, result.topologyEpoch(), result.appliedIndex(), nowNanos);
+            for (SignedPosition write : result.partPositions()) {
+                Arc written = findDescriptor(write.position().arcId());
+                if (written != null) {
+                    context.table().getSeenPositions().recordPartPosition(written, write);
+                }
+            }
         }
         selection.onResult(attempt, response, route, nowNanos);
         onResult(attempt, arc, response, nowNanos);
@@ -193,6 +224,11 @@ abstract class ArcCall extends Call {
                 : Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, errorResponse.message());
     }
 
+    private @Nullable Arc findDescriptor(long arcId) {
+        Placement placement = context.table().getTopology().findPlacement(arcId);
+        return placement == null ? null : placement.arc();
+    }
+
     private boolean isLastArc(Arc arc) {
         return lastArc != null && arc.id() == lastArc.id() && arc.revision() == lastArc.revision();
     }
@@ -212,7 +248,9 @@ abstract class ArcCall extends Call {
         String nodeId = attempt.peer.nodeId;
         if (errorResponse.leaderHint() != null) {
             route.setLeader(errorResponse.leaderHint());
+            route.follower = errorResponse.leaderHint().equals(nodeId) ? route.follower : attempt.peer;
         } else if (isLeadershipDoubtful(errorResponse.code())) {
+            route.follower = route.follower == attempt.peer ? null : route.follower;
             if (Objects.equals(route.leader, nodeId)) {
                 route.setLeader(null);
             }
@@ -228,6 +266,10 @@ abstract class ArcCall extends Call {
                 childArc.setLeader(route.leader);
             }
         }
+    }
+
+    private static boolean isUnserved(ErrorCode code) {
+        return isRetryable(code) || code == ErrorCode.OVERLOADED;
     }
 
     private static boolean isLeadershipDoubtful(ErrorCode code) {
@@ -253,6 +295,9 @@ abstract class ArcCall extends Call {
     }
 
     void complete(Arc arc, Response response) {
+        if (!(response instanceof Response.ErrorResponse error && isUnserved(error.code()))) {
+            selection.retries.recordAnswer(context.table().getRoute(arc), dispatcher.getNanos());
+        }
         pendingAttempts.forEach(this::recordUnansweredAttempt);
         dispatcher.finish(this);
         callback.accept(new ArcReply(arc, response, contactedNodes));

@@ -2,6 +2,7 @@ package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.write.Statement;
 import org.jspecify.annotations.Nullable;
 
 /** One transmission of a request. */
@@ -33,7 +34,12 @@ final class Attempt {
     }
 
     boolean canTakeEffect() {
-        return !(request instanceof Request.Write write) || write.canTakeEffect();
+        return !(request instanceof Request.Write write) || (write.canTakeEffect() && !isReadOnly(write));
+    }
+
+    /** A lost answer to such a batch leaves no outcome unknown. */
+    private static boolean isReadOnly(Request.Write write) {
+        return !write.statements().isEmpty() && write.id().key() == null && !Statement.hasWrite(write.statements());
     }
 
     boolean isLate() {

@@ -13,12 +13,16 @@ abstract class Call {
     final Dispatcher dispatcher;
     final long startNanos;
     final long deadlineNanos;
+    /** That of the operation which has started this call. */
+    final @Nullable CallScope scope;
+
     /** The attempts that still await an answer, oldest first. */
     final List<Attempt> pendingAttempts = new ArrayList<>(2);
 
     long wakeNanos;
     long sequenceNumber;
     boolean isFinished;
+    boolean hasAttempted;
 
     /** Whether the call was started by {@link Dispatcher#startPoll}. */
     boolean isPoll;
@@ -29,6 +33,7 @@ abstract class Call {
 
     Call(Dispatcher dispatcher, long startNanos, long timeoutNanos) {
         this.dispatcher = dispatcher;
+        this.scope = dispatcher.findScope();
         this.startNanos = startNanos;
         this.deadlineNanos = startNanos + Math.min(timeoutNanos, MAX_TIMEOUT_NANOS);
     }
@@ -53,6 +58,12 @@ abstract class Call {
     /** Returns the peer that a {@link HedgedSelection} tries first whatever its score, or null. */
     @Nullable
     Peer findPreferredReader(Route route) {
+        return null;
+    }
+
+    /** Returns the follower that takes the attempts for a leader which does not answer this router, or null. */
+    @Nullable
+    Peer findRelay(Route route, long nowNanos) {
         return null;
     }
 

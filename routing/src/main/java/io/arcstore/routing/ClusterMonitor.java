@@ -3,8 +3,10 @@ package io.arcstore.routing;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.History;
 import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.protocol.CredentialRequest;
@@ -12,6 +14,7 @@ import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.SignedHistory;
+import io.arcstore.protocol.SignedPosition;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -26,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Refreshes the topology, scores peers and pings unhealthy ones. Calls trigger all of that, so an idle router sends nothing. */
 final class ClusterMonitor {
     private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long OUTAGE_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -131,6 +135,13 @@ final class ClusterMonitor {
                 });
     }
 
+    /** Like {@link #refreshTopology}, at a lower rate. */
+    void refreshTopologyInOutage(long nowNanos) {
+        if (nowNanos - (OUTAGE_REFRESH_INTERVAL_NANOS - REFRESH_INTERVAL_NANOS) >= nextRefreshNanos) {
+            refreshTopology(null, nowNanos);
+        }
+    }
+
     /** Starts a refresh unless one is running or has just ended. {@code source} is known to have a newer epoch. */
     void refreshTopology(@Nullable Peer source, long nowNanos) {
         if (nowNanos < nextRefreshNanos) {
@@ -234,6 +245,26 @@ final class ClusterMonitor {
                     : new Request.ReportHistory(known.getClusterId(), known.getHistory());
             dispatcher.startPoll(new DirectCall(dispatcher, peer, report, PING_TIMEOUT_NANOS, response -> {}));
         }
+    }
+
+    /** Reports the last write to the owners of its arc, which may have lost it. Returns the error that {@code refusal} stands for. */
+    Response.ErrorResponse reportRefusedPosition(Arc arc, Response.PositionRefusal refusal, long nowNanos) {
+        SignedPosition write = table.getSeenPositions().findLastWrite(arc);
+        Route route = table.getRoute(arc);
+        if (write != null && nowNanos >= route.nextReportNanos) {
+            route.nextReportNanos = nowNanos + PING_TIMEOUT_NANOS;
+            Placement written =
+                    table.getTopology().findPlacement(write.position().arcId());
+            Request report = new Request.ReportPosition(write, /* isVerified= */ false);
+            for (Peer owner : table.getCandidates(written == null ? route : table.getRoute(written.arc()))) {
+                dispatcher.startPoll(new DirectCall(dispatcher, owner, report, PING_TIMEOUT_NANOS, response -> {}));
+            }
+        }
+        return Response.ErrorResponse.of(
+                refusal.isApplied() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+                "arc " + arc.id()
+                        + " lacks writes that this client has seen, so its owners may run on old copies of their disks;"
+                        + " see 'arcstore status', and restart the client if those disks are the valid ones");
     }
 
     private List<Peer> orderPeers(boolean prefersConnected) {

@@ -21,7 +21,8 @@ final class CursorCodec {
     enum Kind {
         ASCENDING,
         DESCENDING,
-        EXPORT
+        EXPORT,
+        SCAN
     }
 
     private CursorCodec() {}
@@ -34,6 +35,10 @@ final class CursorCodec {
 
     /** Returns the payload, or throws INVALID_REQUEST. */
     static byte[] decode(Kind kind, Position scope, String cursor, int minPayloadBytes) {
+        return decode(kind, scope, cursor, minPayloadBytes, Position.MAX_BYTES);
+    }
+
+    static byte[] decode(Kind kind, Position scope, String cursor, int minPayloadBytes, int maxPayloadBytes) {
         byte[] bytes;
         try {
             bytes = Base64.getUrlDecoder().decode(cursor);
@@ -41,7 +46,7 @@ final class CursorCodec {
             throw createError();
         }
         if (bytes.length < OVERHEAD_BYTES + minPayloadBytes
-                || bytes.length > OVERHEAD_BYTES + Position.MAX_BYTES
+                || bytes.length > OVERHEAD_BYTES + maxPayloadBytes
                 || bytes[0] != FORMAT_VERSION) {
             throw createError();
         }
@@ -64,6 +69,7 @@ final class CursorCodec {
 
     private static ArcstoreException createError() {
         return new ArcstoreException(
-                ErrorCode.INVALID_REQUEST, "cursor is malformed, or belongs to another coordinate, path or order");
+                ErrorCode.INVALID_REQUEST,
+                "cursor is malformed, or belongs to another coordinate, path, order, pattern or segment");
     }
 }

@@ -7,6 +7,11 @@ final class DelegationPolicy {
     /** Further reads share the rounds of a node. */
     private static final int MAX_CONCURRENT_READS = 16;
 
+    /** The rounds of a node pause commits, which reads at a snapshot avoid. So those have higher limits. */
+    private static final int MAX_CONCURRENT_SNAPSHOT_READS = 256;
+
+    private static final int MAX_EMPTY_SNAPSHOT_PARTITIONS = 4;
+
     private static final long FAILURE_DELEGATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     // Only a node skips empty partitions, so it gets the reads that keep finding more of them than this.
@@ -26,8 +31,9 @@ final class DelegationPolicy {
     private int readsUntilRecheck;
 
     /** Returns true if the client coordinates a read, which must then {@link #endRead}. */
-    boolean admitRead(long nowNanos) {
-        if (nowNanos < failureDelegationEndNanos || activeCount >= MAX_CONCURRENT_READS) {
+    boolean admitRead(long nowNanos, boolean usesSnapshot) {
+        if (nowNanos < failureDelegationEndNanos
+                || activeCount >= (usesSnapshot ? MAX_CONCURRENT_SNAPSHOT_READS : MAX_CONCURRENT_READS)) {
             return false;
         }
         if (nowNanos >= emptyDelegationStartNanos) {
@@ -50,8 +56,8 @@ final class DelegationPolicy {
         failureDelegationEndNanos = nowNanos + FAILURE_DELEGATION_NANOS;
     }
 
-    void recordSnapshot(int emptyPartitionCount, long nowNanos) {
-        if (emptyPartitionCount <= MAX_EMPTY_PARTITIONS) {
+    void recordSnapshot(int emptyPartitionCount, boolean usesSnapshot, long nowNanos) {
+        if (emptyPartitionCount <= (usesSnapshot ? MAX_EMPTY_SNAPSHOT_PARTITIONS : MAX_EMPTY_PARTITIONS)) {
             emptyDelegationStartNanos = NEVER;
         } else if (emptyDelegationStartNanos == NEVER) {
             emptyDelegationStartNanos = nowNanos + MIN_EMPTY_NANOS;

@@ -29,6 +29,8 @@ final class Dispatcher {
     private static final long ABANDONED_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final long NEVER = Long.MAX_VALUE;
 
+    final AttemptCounts attemptCounts = new AttemptCounts();
+
     private final Scheduler scheduler;
     private final RequestSender sender;
     private final long originNanos;
@@ -42,6 +44,7 @@ final class Dispatcher {
     /** The peers whose connections a poll has opened. */
     private final Set<Peer> polledPeers = new LinkedHashSet<>();
 
+    private @Nullable CallScope scope;
     private long callCount;
     private long nextCallId;
     private long sweepNanos = NEVER;
@@ -67,6 +70,22 @@ final class Dispatcher {
 
     long getWallClockMillis() {
         return scheduler.getWallClockMillis();
+    }
+
+    /** Returns the scope of the call whose code is running, which the calls that it starts inherit. */
+    @Nullable
+    CallScope findScope() {
+        return scope;
+    }
+
+    void runInScope(@Nullable CallScope innerScope, Runnable task) {
+        CallScope outerScope = scope;
+        scope = innerScope;
+        try {
+            task.run();
+        } finally {
+            scope = outerScope;
+        }
     }
 
     /** Returns an id that no other attempt of this dispatcher has. */
@@ -109,7 +128,11 @@ final class Dispatcher {
     void send(Call call, Peer peer, Request request, @Nullable Arc arc, long nowNanos) {
         Attempt attempt = new Attempt(createCallId(), call, peer, request, arc, nowNanos);
         attempts.put(attempt.callId, attempt);
+        if (arc != null || call instanceof ProbeCall) {
+            attemptCounts.recordAttempt(call);
+        }
         call.pendingAttempts.add(attempt);
+        peer.onSend(nowNanos);
         int queueLength = peer.queue.addAttempt();
         attempt.queueLength = arc == null ? QueueEstimate.UNSAMPLED : queueLength;
         if (!call.isPoll) {
@@ -178,7 +201,7 @@ final class Dispatcher {
                     && errorResponse.code() == ErrorCode.OVERLOADED) {
                 attempt.peer.queue.recordOverload(attempt.queueLength, nowNanos);
             }
-            attempt.call.onResponse(attempt, response, nowNanos);
+            runInScope(attempt.call.scope, () -> attempt.call.onResponse(attempt, response, nowNanos));
             advance(attempt.call, nowNanos);
             return;
         }
@@ -193,7 +216,7 @@ final class Dispatcher {
         Attempt attempt = removeAttempt(callId);
         if (attempt != null) {
             attempt.peer.markDown(getNanos());
-            attempt.call.onFailure(attempt, mayHaveArrived);
+            runInScope(attempt.call.scope, () -> attempt.call.onFailure(attempt, mayHaveArrived));
             advance(attempt.call, getNanos());
         }
     }
@@ -259,7 +282,9 @@ final class Dispatcher {
         if (call.isFinished) {
             return;
         }
-        if (isClosed) {
+        if (call.scope != scope) {
+            runInScope(call.scope, () -> advance(call, nowNanos));
+        } else if (isClosed) {
             call.onAbort("before the client was closed");
         } else if (nowNanos >= call.deadlineNanos) {
             // A step that starts after the deadline of its operation has a remaining timeout of 0 or less.

@@ -1,8 +1,11 @@
 package io.arcstore.routing;
 
 import io.arcstore.model.Coordinate;
+import io.arcstore.model.ExpiryTimes;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.StoredDocument;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** A document that was read. Its coordinate is decoded on each call, so a reader that ignores it pays nothing for it. */
 public record Document(StoredDocument stored) {
@@ -28,6 +31,11 @@ public record Document(StoredDocument stored) {
     /** Returns the bytes that were stored, without copying them. */
     public byte[] getJson() {
         return stored.json();
+    }
+
+    /** Returns the time from which the document will be deleted, or null if it does not expire. */
+    public @Nullable Instant findExpiresAt() {
+        return ExpiryTimes.toInstant(stored.expiresAt());
     }
 
     @Override

@@ -3,32 +3,21 @@ package io.arcstore.routing;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.Interval;
-import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
-import io.arcstore.model.StoredDocument;
-import io.arcstore.model.Stripe;
-import io.arcstore.protocol.Request;
-import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
-import io.arcstore.protocol.ScanResult;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of an export, which advances through the positions in order. The cursor is a position below which every
- * document has been yielded, so it does not depend on the arcs.
- *
- * <p>A step scans the arc at the cursor, or each stripe there. Each result is complete up to some bound, because a node
- * refuses the scan unless the descriptor is current. The page has the documents below the lowest bound.
+ * Reads one page of an export, which is one {@link IntervalStep}. The cursor is a position below which every document has been
+ * yielded, so it does not depend on the arcs.
  */
 final class ExportStep {
-    private static final int MAX_DOCUMENTS_PER_SCAN = 1000;
+    static final int MAX_DOCUMENTS_PER_SCAN = 1000;
 
     private final RouterContext context;
     private final Position scope;
@@ -37,8 +26,6 @@ final class ExportStep {
     private final long timeoutNanos;
     private final Consumer<ExportPage> onSuccess;
     private final Consumer<ArcstoreException> onFailure;
-    private final List<StoredDocument> documents = new ArrayList<>();
-    private Position bound;
 
     ExportStep(
             RouterContext context,
@@ -56,7 +43,6 @@ final class ExportStep {
                 ? whole.start()
                 : new Position(CursorCodec.decode(CursorCodec.Kind.EXPORT, scope, cursor, Position.HASH_BYTES));
         this.remaining = whole.intersect(new Interval(start, whole.end()));
-        this.bound = whole.end();
         this.timeoutNanos = timeoutNanos;
         this.onSuccess = onSuccess;
         this.onFailure = onFailure;
@@ -64,53 +50,25 @@ final class ExportStep {
 
     void start() {
         if (remaining.isEmpty()) {
-            completePage();
+            onSuccess.accept(new ExportPage(List.of(), null));
         } else {
-            scanStripe(0);
+            Scan scan = Scan.ofInterval(remaining).withLimit(MAX_DOCUMENTS_PER_SCAN);
+            new IntervalStep(
+                            context,
+                            remaining,
+                            arc -> scan,
+                            Long.MAX_VALUE,
+                            () -> timeoutNanos,
+                            this::completePage,
+                            onFailure)
+                    .start();
         }
     }
 
-    private void scanStripe(int index) {
-        List<Scan> scans = List.of(new Scan(remaining, false, MAX_DOCUMENTS_PER_SCAN, Limits.MAX_COORDINATE_SEGMENTS));
-        context.dispatcher()
-                .start(new IdempotentCall(
-                        context,
-                        ArcTarget.ANY_OWNER,
-                        () -> context.table().getStripe(remaining.start(), index),
-                        arc -> new Request.Read(arc.id(), arc.getEpoch(), null, scans),
-                        timeoutNanos,
-                        reply -> onReply(index, reply)));
-    }
-
-    private void onReply(int index, ArcReply reply) {
-        if (!(reply.response() instanceof Response.ReadResult result)) {
-            onFailure.accept(Router.createFailure(reply.response()));
-            return;
-        }
-        ScanResult scanned = result.results().get(0);
-        documents.addAll(scanned.documents());
-        bound = Position.min(bound, reply.arc().extent().interval().end());
-        if (scanned.hasMore()) {
-            // The only scan of a reply always has room for one document.
-            bound = Position.min(
-                    bound,
-                    scanned.documents()
-                            .get(scanned.documents().size() - 1)
-                            .position()
-                            .getSuccessor());
-        }
-        Stripe stripe = reply.arc().extent().stripe();
-        if (stripe != null && index + 1 < stripe.count()) {
-            scanStripe(index + 1);
-        } else {
-            completePage();
-        }
-    }
-
-    private void completePage() {
-        List<Document> page = documents.stream()
-                .filter(document -> document.position().isBefore(bound) && isSelected(document.position()))
-                .sorted(Comparator.comparing(StoredDocument::position))
+    private void completePage(IntervalStep.Result result) {
+        Position bound = result.bound();
+        List<Document> page = result.documents().stream()
+                .filter(document -> isSelected(document.position()))
                 .map(Document::new)
                 .toList();
         boolean hasMore = bound.isBefore(remaining.end());

@@ -19,14 +19,22 @@ final class HedgedSelection extends OwnerSelection {
 
     private long minDelayNanos;
 
-    HedgedSelection(RouterContext context) {
-        super(context);
+    HedgedSelection(RouterContext context, long startNanos) {
+        super(context, startNanos);
     }
 
     @Override
     @Nullable
     Peer selectPeer(Call call, Route route, long nowNanos) {
         minDelayNanos = call.getMinHedgeDelayNanos(route);
+        Peer peer = retries.allowsAttempt(route, null, nowNanos) ? selectReader(call, route, nowNanos) : null;
+        if (peer != null) {
+            retries.recordAttempt(route, null, nowNanos);
+        }
+        return peer;
+    }
+
+    private @Nullable Peer selectReader(Call call, Route route, long nowNanos) {
         if (call.pendingAttempts.isEmpty()) {
             Peer preferred = call.findPreferredReader(route);
             if (preferred != null && isEligible(call, preferred, nowNanos)) {
@@ -61,7 +69,7 @@ final class HedgedSelection extends OwnerSelection {
     @Override
     long getWakeNanos(Call call, long nowNanos) {
         if (call.pendingAttempts.isEmpty()) {
-            return nowNanos + getBackoffNanos(call, nowNanos);
+            return getRetryNanos(call, nowNanos);
         }
         Attempt newest = call.getNewestAttempt();
         long checkNanos = newest.getNextCheckNanos(getDelayNanos(newest.peer), nowNanos);
@@ -77,7 +85,10 @@ final class HedgedSelection extends OwnerSelection {
         route.crossArcLatencyNanos += (sampleNanos - route.crossArcLatencyNanos) / CROSS_ARC_SMOOTHING_READS;
         if (!isCrossArc) {
             context.monitor().recordRead(attempt, nowNanos);
-            context.hedgePolicy().recordAnswer(attempt, attempt.peer.readScore, nowNanos);
+            // A read without a socket says nothing of the time that a probe may take.
+            if (!context.table().isLocal(attempt.peer)) {
+                context.hedgePolicy().recordAnswer(attempt, attempt.peer.readScore, nowNanos);
+            }
             context.hedgePolicy().addCredit();
         }
         if (route.readCount++ % READS_PER_CONNECTION_CHECK == 0) {

@@ -1,7 +1,10 @@
 package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
+import io.arcstore.protocol.Response;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,5 +36,15 @@ final class IdempotentCall extends ArcCall {
     @Nullable
     Request createRequest(Arc arc) {
         return requestFactory.apply(arc);
+    }
+
+    /** A controller that is too busy to handle this attempt has not voided an unanswered one. */
+    @Override
+    Response.@Nullable ErrorResponse resolveRefusal(Attempt attempt, Response.ErrorResponse errorResponse) {
+        return attempt.request instanceof ControllerRequest
+                        && errorResponse.code() == ErrorCode.OVERLOADED
+                        && mayBeApplied()
+                ? null
+                : super.resolveRefusal(attempt, errorResponse);
     }
 }

@@ -66,10 +66,23 @@ final class IdentityCheck {
                 attempt.peer,
                 clusterId,
                 signed == null || attempt.call.acceptsDivergentHistory() ? null : signed.history());
+        if (reason == null && signed != null && !attempt.call.acceptsDivergentHistory()) {
+            reason = describeMissingEpoch(attempt.peer, signed.provisionalEpoch());
+        }
         if (reason != null) {
             attempt.peer.mismatchReason = reason;
+        } else if (signed != null && attempt.call.scope != null && !attempt.call.acceptsDivergentHistory()) {
+            // The history of one caller is not verified, so it must not mark the peer for the others.
+            return attempt.call.scope.checkHistory(attempt.peer, signed);
         }
         return reason;
+    }
+
+    private @Nullable String describeMissingEpoch(Peer peer, long provisionalEpoch) {
+        return provisionalEpoch == 0 || table.getEpoch() <= provisionalEpoch
+                ? null
+                : peer + " has recovered without the controller at epoch " + provisionalEpoch
+                        + ", but this client has seen epoch " + table.getEpoch() + "; see 'arcstore status'";
     }
 
     private static boolean provesNoEffect(Response response) {

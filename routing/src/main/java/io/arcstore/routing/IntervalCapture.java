@@ -9,9 +9,13 @@ import io.arcstore.model.Position;
 import io.arcstore.model.Stripe;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.BackupRequest.CaptureArc;
+import io.arcstore.protocol.CapturedIntents;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.VisibleIntent;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -21,9 +25,11 @@ import java.util.function.Consumer;
  *
  * <p>Retained snapshots of several arcs are of one moment. The first phase reads the last version of each arc and pauses
  * its commits; the second takes the snapshots and ends the commit pauses. If no version has changed, every snapshot equals
- * its arc at the moment between the phases. The commit pauses only make that likely. See journal/backup.md.
+ * its arc at the moment between the phases. The commit pauses only make that likely. A snapshot includes the secondary
+ * intents that a commit row in another one lists, so the interval must consist of whole roots. See journal/backup.md.
  *
  * @param mayDelegate whether a node takes over after a conflict, if the round trips are too long for the commit pauses
+ * @param appliesIntents whether the reader of the snapshots knows {@link CapturedArc#visibleIntents}
  */
 record IntervalCapture(
         RouterContext context,
@@ -32,6 +38,7 @@ record IntervalCapture(
         boolean isRetained,
         long minVersion,
         boolean mayDelegate,
+        boolean appliesIntents,
         long timeoutNanos,
         Consumer<List<CapturedArc>> onSuccess,
         Consumer<ArcstoreException> onFailure) {
@@ -60,7 +67,12 @@ record IntervalCapture(
             return;
         }
         if (arcs.size() == 1 || !isRetained) {
-            captureArcs(arcs, minVersion > 0 ? ArcTarget.LEADER : ArcTarget.ANY_OWNER, 0, retry, onSuccess);
+            captureArcs(
+                    arcs,
+                    minVersion > 0 ? ArcTarget.LEADER : ArcTarget.ANY_OWNER,
+                    0,
+                    retry,
+                    replies -> onSuccess.accept(toCapturedArcs(replies)));
             return;
         }
         long startNanos = context.dispatcher().getNanos();
@@ -71,21 +83,14 @@ record IntervalCapture(
                 commitPauseNanos,
                 retry,
                 held -> captureArcs(arcs, ArcTarget.LEADER, 0, retry, captured -> {
-                    if (listVersions(held).equals(listVersions(captured))) {
-                        onSuccess.accept(captured);
-                    } else if (canDelegate()
-                            && context.dispatcher().getNanos() - startNanos > 2 * MAX_ROUND_TRIP_NANOS) {
+                    if (listValidationNumbers(held).equals(listValidationNumbers(captured))) {
+                        onSuccess.accept(toCapturedArcs(captured));
+                    } else if (mayDelegate && context.dispatcher().getNanos() - startNanos > 2 * MAX_ROUND_TRIP_NANOS) {
                         delegateCapture(retry);
                     } else {
                         retry.run();
                     }
                 }));
-    }
-
-    private boolean canDelegate() {
-        return mayDelegate
-                && context.table().getTopology().getCluster().getVersion().enabled()
-                        >= BackupRequest.CaptureInterval.FORMAT_VERSION;
     }
 
     /** A refusal counts as a conflict, because this client may reach a partition that the node cannot. */
@@ -95,7 +100,7 @@ record IntervalCapture(
                         context,
                         ArcTarget.LEADER,
                         () -> context.table().getStripe(interval.start(), 0),
-                        arc -> new BackupRequest.CaptureInterval(arc.id(), interval),
+                        arc -> new BackupRequest.CaptureInterval(arc.id(), interval, appliesIntents),
                         timeoutNanos,
                         reply -> {
                             if (reply.response() instanceof Response.CaptureResult result) {
@@ -113,7 +118,7 @@ record IntervalCapture(
             ArcTarget target,
             long commitPauseNanos,
             Runnable onSplit,
-            Consumer<List<CapturedArc>> onCaptured) {
+            Consumer<List<ArcReply>> onCaptured) {
         Map<Long, ArcReply> replies = new TreeMap<>();
         for (Arc arc : arcs) {
             BackupRequest request = minVersion > 0
@@ -123,7 +128,8 @@ record IntervalCapture(
                             arc.extent(),
                             getSnapshotId(arc),
                             commitPauseNanos,
-                            isRetained && commitPauseNanos == 0);
+                            isRetained && commitPauseNanos == 0,
+                            appliesIntents);
             callArc(arc, request, target, reply -> {
                 replies.put(arc.id(), reply);
                 if (replies.size() == arcs.size()) {
@@ -147,7 +153,7 @@ record IntervalCapture(
                         callback));
     }
 
-    private void finishPhase(List<ArcReply> replies, Runnable onSplit, Consumer<List<CapturedArc>> onCaptured) {
+    private void finishPhase(List<ArcReply> replies, Runnable onSplit, Consumer<List<ArcReply>> onCaptured) {
         for (ArcReply reply : replies) {
             if (!(reply.response() instanceof Response.PartitionResult)) {
                 ArcstoreException failure = Router.createFailure(reply.response());
@@ -159,7 +165,7 @@ record IntervalCapture(
                 return;
             }
         }
-        onCaptured.accept(replies.stream().map(this::toCapturedArc).toList());
+        onCaptured.accept(replies);
     }
 
     /** A node reuses its snapshot for the same id and version. A split changes the extent but not the version, so it changes the id. */
@@ -167,16 +173,39 @@ record IntervalCapture(
         return snapshotId + (arc.splitEpoch() << Integer.SIZE);
     }
 
-    private CapturedArc toCapturedArc(ArcReply reply) {
+    private List<CapturedArc> toCapturedArcs(List<ArcReply> replies) {
+        Map<Long, VisibleIntent> visibleById = new HashMap<>();
+        for (ArcReply reply : replies) {
+            getIntents(reply).visibleIntents().forEach(intent -> visibleById.put(intent.intentId(), intent));
+        }
+        return replies.stream().map(reply -> toCapturedArc(reply, visibleById)).toList();
+    }
+
+    private CapturedArc toCapturedArc(ArcReply reply, Map<Long, VisibleIntent> visibleById) {
         Response.PartitionResult result = (Response.PartitionResult) reply.response();
+        CapturedIntents intents = getIntents(reply);
         return new CapturedArc(
                 reply.arc(),
                 getSnapshotId(reply.arc()),
                 result.lastVersion(),
-                result.nodes().get(0));
+                result.nodes().get(0),
+                intents.secondaryIds().stream()
+                        .map(visibleById::get)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                intents.hasWriteIntent());
     }
 
-    private static List<Long> listVersions(List<CapturedArc> arcs) {
-        return arcs.stream().map(CapturedArc::lastVersion).toList();
+    private static List<Long> listValidationNumbers(List<ArcReply> replies) {
+        return replies.stream()
+                .map(reply -> getIntents(reply).validationNumber())
+                .toList();
+    }
+
+    /** A node of release 0.3.1 reports none, and neither does an advance of the version. */
+    private static CapturedIntents getIntents(ArcReply reply) {
+        Response.PartitionResult result = (Response.PartitionResult) reply.response();
+        return Objects.requireNonNullElse(
+                result.capturedIntents(), new CapturedIntents(result.lastVersion(), false, List.of(), List.of()));
     }
 }

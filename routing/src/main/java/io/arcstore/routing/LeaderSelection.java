@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * one only after it has named no leader in the answer to a probe.
  *
  * <p>A node that is clearly slower than another owner has probably handed over its leaderships. So the first attempt goes to that owner, which
- * is the new leader or names it.
+ * is the new leader or names it. If a follower reaches a leader that this router does not, it takes the place of that leader and relays the writes.
  */
 final class LeaderSelection extends OwnerSelection {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
@@ -28,20 +28,51 @@ final class LeaderSelection extends OwnerSelection {
 
     private boolean isFirstAttempt = true;
 
+    /** The leader that the first attempt has bypassed. */
+    private @Nullable Peer bypassedLeader;
+
     /** The owner that has just answered a leader query of this call without naming a leader. */
     private @Nullable Peer peerWithoutLeader;
 
-    LeaderSelection(RouterContext context) {
-        super(context);
+    LeaderSelection(RouterContext context, long startNanos) {
+        super(context, startNanos);
     }
 
     @Override
     @Nullable
     Peer selectPeer(Call call, Route route, long nowNanos) {
-        Peer leader = context.table().findMemberPeer(route.leader);
+        Peer relay = findRelay(call, route, nowNanos);
+        Peer leader = relay != null ? relay : context.table().findMemberPeer(route.leader);
+        Peer peer;
         if (leader != null && isEligible(call, leader, nowNanos)) {
-            return isFirstAttempt ? selectFirstPeer(call, route, leader, nowNanos) : leader;
+            if (!retries.allowsAttempt(route, leader, nowNanos)) {
+                return null;
+            }
+            peer = isFirstAttempt ? selectFirstPeer(call, route, leader, nowNanos) : leader;
+        } else {
+            peer = selectOtherPeer(call, route, leader, nowNanos);
         }
+        if (peer != null) {
+            retries.recordAttempt(route, peer == leader ? leader : null, nowNanos);
+        }
+        return peer;
+    }
+
+    /** A large write stays with its relay until that attempt counts as lost, even if the leader answers or another follower names it. */
+    private @Nullable Peer findRelay(Call call, Route route, long nowNanos) {
+        for (Attempt attempt : call.pendingAttempts) {
+            if (attempt.request instanceof Request.Write write
+                    && write.unreachableLeaderId() != null
+                    && write.unreachableLeaderId().equals(route.leader)
+                    && call.getRequestBytes() >= MIN_EXPENSIVE_REQUEST_BYTES
+                    && !isEligible(call, attempt.peer, nowNanos)) {
+                return attempt.peer;
+            }
+        }
+        return call.findRelay(route, nowNanos);
+    }
+
+    private @Nullable Peer selectOtherPeer(Call call, Route route, @Nullable Peer leader, long nowNanos) {
         Peer queriedPeer = peerWithoutLeader;
         peerWithoutLeader = null;
         if (queriedPeer != null && isEligible(call, queriedPeer, nowNanos)) {
@@ -65,8 +96,11 @@ final class LeaderSelection extends OwnerSelection {
             }
         }
         Peer polledPeer =
-                nowNanos - route.lastPollNanos < intervalNanos ? null : selectPolledPeer(call, route, nowNanos);
+                nowNanos - route.lastPollNanos < intervalNanos || !retries.allowsAttempt(route, null, nowNanos)
+                        ? null
+                        : selectPolledPeer(call, route, nowNanos);
         if (polledPeer != null && pending != null && call.getRequestBytes() >= MIN_EXPENSIVE_REQUEST_BYTES) {
+            retries.recordAttempt(route, null, nowNanos);
             queryLeader(call, route, polledPeer, nowNanos);
             return null;
         }
@@ -75,10 +109,10 @@ final class LeaderSelection extends OwnerSelection {
 
     @Override
     long getWakeNanos(Call call, long nowNanos) {
-        long backoffNanos = getBackoffNanos(call, nowNanos);
         if (call.pendingAttempts.isEmpty()) {
-            return nowNanos + backoffNanos;
+            return getRetryNanos(call, nowNanos);
         }
+        long backoffNanos = getBackoffNanos(call, nowNanos);
         Attempt newest = call.getNewestAttempt();
         long pollDelayNanos = newest.sentNanos + RESPONSIVE_LEADER_POLL_NANOS - nowNanos;
         // The backoff delays the first poll beside a responsive leader by at most POLL_INTERVAL_NANOS.
@@ -89,6 +123,12 @@ final class LeaderSelection extends OwnerSelection {
 
     @Override
     void onResult(Attempt attempt, Response response, Route route, long nowNanos) {
+        if (attempt.peer == bypassedLeader) {
+            context.detourBudget().recordFruitlessDetour();
+        }
+        if (attempt.request instanceof Request.Write write && write.unreachableLeaderId() != null) {
+            return;
+        }
         // A follower also answers the read of a partition.
         String hint = response instanceof Response.PartitionResult result ? result.leaderHint() : null;
         route.setLeader(hint == null ? attempt.peer.nodeId : hint);
@@ -113,12 +153,15 @@ final class LeaderSelection extends OwnerSelection {
 
     private Peer selectFirstPeer(Call call, Route route, Peer leader, long nowNanos) {
         isFirstAttempt = false;
+        context.detourBudget().recordCall();
         if (leader.queue.isTooLong(call.getTimeoutNanos(), nowNanos)) {
             // The call is then refused. Only a first attempt can be, so a redirect by another owner would bypass that
             // limit.
             return leader;
         }
-        if (call.getRequestBytes() >= MIN_EXPENSIVE_REQUEST_BYTES && !leader.isReportedSlow) {
+        if ((call.getRequestBytes() >= MIN_EXPENSIVE_REQUEST_BYTES
+                        || !context.detourBudget().allowsDetour())
+                && !leader.isReportedSlow) {
             // On a slow link, the pings that wait behind its writes make any leader look slow.
             return leader;
         }
@@ -128,6 +171,7 @@ final class LeaderSelection extends OwnerSelection {
                     && route.arc.owners().contains(peer.nodeId)
                     && peer.queue.isShort()
                     && isEligible(call, peer, nowNanos)) {
+                bypassedLeader = leader;
                 return peer;
             }
         }

@@ -25,14 +25,16 @@ abstract class OwnerSelection {
     private static final long PROCESSING_NANOS_PER_BYTE = 250;
 
     final RouterContext context;
+    final CallRetries retries;
     private List<Peer> refusingPeers = List.of();
     private long refusalsEndNanos;
 
-    OwnerSelection(RouterContext context) {
+    OwnerSelection(RouterContext context, long startNanos) {
         this.context = context;
+        this.retries = new CallRetries(context.retryBudget(), startNanos);
     }
 
-    /** Returns the peer that gets an attempt now, or null to wait. */
+    /** Returns the peer that gets an attempt now, which it records in {@link #retries}, or null to wait. */
     abstract @Nullable Peer selectPeer(Call call, Route route, long nowNanos);
 
     /** Returns when {@link #selectPeer} may next have a different answer. */
@@ -54,12 +56,13 @@ abstract class OwnerSelection {
         refusingPeers = Stream.concat(refusingPeers.stream(), Stream.of(peer))
                 .distinct()
                 .toList();
-        refusalsEndNanos = nowNanos + getBackoffNanos(call, nowNanos);
+        refusalsEndNanos = nowNanos + drawBackoffNanos(call, nowNanos);
     }
 
     /** Admits the peers that have refused, because the next request differs from the one they refused. */
     final void clearRefusals() {
         refusingPeers = List.of();
+        retries.recordChangedRequest();
     }
 
     /**
@@ -69,7 +72,7 @@ abstract class OwnerSelection {
     final boolean isEligible(Call call, Peer peer, long nowNanos) {
         context.monitor().pingIfUnhealthy(peer, nowNanos);
         if (nowNanos >= refusalsEndNanos) {
-            clearRefusals();
+            refusingPeers = List.of();
         }
         Attempt pending = call.findPendingAttempt(peer);
         return !peer.isDown() && !refusingPeers.contains(peer) && (pending == null || checkLoss(pending, nowNanos));
@@ -92,6 +95,17 @@ abstract class OwnerSelection {
             attempt.overtakenNanos = nowNanos;
         }
         return nowNanos - attempt.overtakenNanos >= PROCESSING_NANOS_PER_BYTE * requestBytes;
+    }
+
+    /** Returns when a call without a pending attempt is due again. */
+    final long getRetryNanos(Call call, long nowNanos) {
+        return refusalsEndNanos > nowNanos ? refusalsEndNanos : nowNanos + drawBackoffNanos(call, nowNanos);
+    }
+
+    /** The early backoffs are not shortened, because they set the load of a failover. The arrival of calls spreads them. */
+    private long drawBackoffNanos(Call call, long nowNanos) {
+        long backoffNanos = getBackoffNanos(call, nowNanos);
+        return backoffNanos > MAX_EARLY_BACKOFF_NANOS ? context.retryBudget().addJitter(backoffNanos) : backoffNanos;
     }
 
     static long getBackoffNanos(Call call, long nowNanos) {

@@ -1,35 +1,53 @@
 package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Position;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one {@link ReadAttempt} reaches the partitions, from a client or from a node. Each callback gets a
  * {@link Response.PartitionResult} or a refusal, which is STALE_EPOCH if the partition has been split.
  */
 public interface PartitionAccess {
-    /** Scans any applied state of {@code partition}, and may pause its commits until {@link #readVersion}. */
+    /** The document that the intent {@code intentId} puts at {@code position}. */
+    record PutReference(long intentId, Position position) {
+        public static List<Scan> listScans(List<PutReference> puts) {
+            return puts.stream().map(put -> Scan.ofDocument(put.position())).toList();
+        }
+
+        public static List<Long> listIntentIds(List<PutReference> puts) {
+            return puts.stream().map(PutReference::intentId).toList();
+        }
+    }
+
+    /** Scans any applied state of {@code partition}, and may pause its commits until {@link #readVersion}. Without {@code scans} it reads only its commit rows. */
     void scanPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback);
 
     /** Reads {@code partition} linearizably, without a commit pause. */
     void readPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback);
 
-    /** Reads the last version of a scanned {@code partition} linearizably, and ends its commit pause. */
-    void readVersion(Arc partition, Consumer<Response> callback);
+    /** Reads the validation number of a scanned {@code partition} linearizably, and ends its commit pause. The results are those of {@code puts}. */
+    void readVersion(Arc partition, List<PutReference> puts, Consumer<Response> callback);
 
     /** Returns whether the scan of {@code partition} is expected to be late. It is only a hint. */
     default boolean isSlow(Arc partition) {
         return false;
     }
 
-    /** Returns whether there is time to continue a scan that its partition has suspended. */
-    default boolean canResumeScan() {
-        return false;
+    /** Returns whether the attempt has been given every partition of its root. A token with prefixes hides some from a client. */
+    default boolean knowsAllPartitions() {
+        return true;
+    }
+
+    /** Returns the descriptor of a partition that the attempt has not been given, or null. */
+    default @Nullable Arc findHiddenPartition(long arcId) {
+        return null;
     }
 
     /** Returns whether the last scan of {@code key} found nothing. It is only a hint. */

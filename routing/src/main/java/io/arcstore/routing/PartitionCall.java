@@ -6,6 +6,7 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,19 @@ final class PartitionCall extends ReadCall {
         if (arc.splitEpoch() != step.splitEpoch()) {
             return null;
         }
-        return step.kind() == PartitionStep.Kind.SCAN ? read : super.prepareAttempt(arc, route, peer, nowNanos);
+        if (step.kind() != PartitionStep.Kind.SCAN) {
+            return super.prepareAttempt(arc, route, peer, nowNanos);
+        }
+        // The believed leader must not forward the scan, because without its answer the call could not name the
+        // receiver.
+        return step.needsLeader() && Objects.equals(peer.nodeId, route.leader)
+                ? new Request.Read(
+                        read.arcId(),
+                        read.arcEpoch(),
+                        read.root(),
+                        read.scans(),
+                        step.createCopyForLeader(step.maxBytes()))
+                : read;
     }
 
     @Override
@@ -72,17 +85,14 @@ final class PartitionCall extends ReadCall {
                 : 0;
     }
 
-    /** A scan probes no voter. Its receiver can only forward it to the leader. */
+    /** A scan probes no voter. If its receiver may forward it, any owner can be the leader that gets it. */
     @Override
     void recordUnansweredAttempt(Attempt attempt) {
-        String leaderId = context.table().getRoute(partition).leader;
-        if (step.kind() != PartitionStep.Kind.SCAN || (step.needsLeader() && leaderId == null)) {
+        if (step.kind() != PartitionStep.Kind.SCAN
+                || Objects.requireNonNull(getRead(attempt).partitionStep()).needsLeader()) {
             super.recordUnansweredAttempt(attempt);
-            return;
-        }
-        recordContact(attempt.peer);
-        if (step.needsLeader()) {
-            recordNode(leaderId);
+        } else {
+            recordContact(attempt.peer);
         }
     }
 

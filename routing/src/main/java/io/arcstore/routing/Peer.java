@@ -20,6 +20,9 @@ final class Peer {
 
     private static final double SCORE_AFTER_ABSENCE = 0.5;
 
+    /** Longer than the other nodes need to replace a leader that is silent for them too. */
+    private static final long UNREACHABLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     final String address;
     final QueueEstimate queue = new QueueEstimate();
     final TailScore readScore = new TailScore();
@@ -52,6 +55,10 @@ final class Peer {
     boolean isConnectionRetained;
 
     private long lastAnswerNanos = -1;
+
+    /** When the first request after its last answer was sent, or -1. */
+    private long firstUnansweredNanos = -1;
+
     private long newestAnsweredSentNanos = -1;
     private long lastTimelyAnswerNanos = -1;
     private long silenceDetectionNanos;
@@ -66,7 +73,17 @@ final class Peer {
         this.address = address;
     }
 
+    void onSend(long nowNanos) {
+        firstUnansweredNanos = firstUnansweredNanos < 0 ? nowNanos : firstUnansweredNanos;
+    }
+
+    boolean isUnreachable(long nowNanos) {
+        return firstUnansweredNanos >= 0
+                && nowNanos - Math.max(firstUnansweredNanos, lastPartialResponseNanos) >= UNREACHABLE_AFTER_NANOS;
+    }
+
     void onAnswer(long sentNanos, int queueLength, long nowNanos) {
+        firstUnansweredNanos = -1;
         queue.recordAnswer(nowNanos - sentNanos, queueLength, nowNanos);
         if ((isSilent && nowNanos - silenceDetectionNanos >= MIN_SCORED_ABSENCE_NANOS)
                 || (isDown && nowNanos - failureNanos >= MIN_SCORED_ABSENCE_NANOS)) {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The probes of one {@link ReadCall} to one arc. A late or failed probe is repeated at another voter, without the read. */
 final class ProbeCall extends Call {
+    /** A node prefers the voter of its last probe unless that is clearly slower, so that more probes share a message. */
+    private static final double SHARED_MESSAGE_GAIN = 0.05;
+
     final Route route;
     final List<Peer> probedPeers = new ArrayList<>(2);
 
@@ -135,6 +138,7 @@ final class ProbeCall extends Call {
             }
             context.monitor().pingIfUnhealthy(peer, nowNanos);
             double cost = OwnerRanking.getVoterCost(peer, route, index, nowNanos);
+            cost -= peer == context.table().lastLocalVoter ? SHARED_MESSAGE_GAIN : 0;
             if (cost < bestCost && !peer.isSilent() && peer.queue.isShort()) {
                 best = peer;
                 bestCost = cost;
@@ -145,6 +149,9 @@ final class ProbeCall extends Call {
 
     private void sendProbe(Peer voter, long nowNanos) {
         probedPeers.add(voter);
+        if (context.table().localNodeId != null) {
+            context.table().lastLocalVoter = voter;
+        }
         dispatcher.send(this, voter, request, null, nowNanos);
     }
 }

@@ -26,6 +26,9 @@ final class QueryCache {
     /** A read in progress can still use it after its eviction. */
     static final class QueryState {
         final DelegationPolicy policy = new DelegationPolicy();
+        final SnapshotPolicy snapshotPolicy = new SnapshotPolicy();
+        final RecentPrimaries primaries = new RecentPrimaries();
+        final EntryBounds entryBounds = new EntryBounds();
 
         /** The partitions of the root under {@link #topology}, or null. One that has been split since refuses its scan. */
         @Nullable
@@ -50,7 +53,9 @@ final class QueryCache {
         if (state == null) {
             state = new QueryState();
             for (Scan scan : scans) {
-                state.scanBytes += estimateBytes(scan.interval());
+                state.scanBytes += estimateBytes(scan.interval())
+                        + scan.getSelection().countBytes()
+                        + (scan.index() == null ? 0 : EntryBounds.MAX_BYTES);
             }
             states.put(scans, state);
             chargeBytes(state.scanBytes);

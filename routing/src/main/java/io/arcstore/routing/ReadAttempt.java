@@ -2,12 +2,15 @@ package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.IntentOverlay;
+import io.arcstore.protocol.IntentReport;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.protocol.wire.ReplyBytes;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,10 +21,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to read a snapshot across partitions: it scans the partitions that it needs, then reads the version of each one's last
- * write, linearizably. If none has changed, all partitions held what they returned at the moment between the two phases. So the scans
- * need no confirmation, and any replica may serve them. A transaction cannot be half visible at that moment, because a partition that it has
- * locked does not answer. Sealed intervals are skipped, and the second phase confirms that they were still sealed.
+ * One attempt to read a snapshot across partitions: it scans the partitions that it needs, then reads the validation number of each
+ * one, linearizably. If none has changed, all partitions held what they returned at the moment between the two phases. So the scans
+ * need no confirmation, and any replica may serve them. Sealed intervals are skipped, and the second phase confirms that they were still sealed.
+ *
+ * <p>A transaction is visible in a root from the entry of its primary on, while its other partitions still hold it as secondary intents. So a scan
+ * also returns the intents that can change its result. The attempt scans their primaries too, validates them like any partition, and applies
+ * exactly the intents that their commit rows list. An intent or a commit row that is added between the phases changes the validation number, and a
+ * commit row is deleted only after its intents have finished, which changes that of their partitions. See journal/pages-beside-intents.md.
  *
  * <p>The partitions of a step are read in parallel, each with an equal share of the unused reservation. Those that exceed it share what the others left. With
  * {@link #SEQUENTIAL_BYTES} they are read one at a time instead, and the documents beyond the reply are discarded after each,
@@ -36,6 +43,7 @@ public final class ReadAttempt {
             Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "the client no longer waits for the result of the read");
 
     private final PartitionAccess access;
+    private final List<Arc> partitions;
     private final long reservedBytes;
     private final boolean isSequential;
     private final Listener listener;
@@ -47,6 +55,15 @@ public final class ReadAttempt {
 
     /** The partitions of the current parallel step that have answered TOO_LARGE. */
     private final Map<Arc, List<ScanMerger>> oversizedReaders = new LinkedHashMap<>();
+
+    private final IntentResolution intents;
+    private final DeferredPuts deferredPuts = new DeferredPuts();
+
+    /** The recent primaries, until the first step has taken them. */
+    private List<Arc> expectedPrimaries = List.of();
+
+    /** The recent primaries on which no result depends so far. Their validation only ends their commit pause. */
+    private final Set<Arc> unneededPrimaries = new HashSet<>();
 
     private long receivedBytes;
     private int pendingCount;
@@ -73,15 +90,23 @@ public final class ReadAttempt {
         void onRefusal(Response.ErrorResponse errorResponse);
     }
 
-    public ReadAttempt(PartitionAccess access, long reservedBytes, Listener listener) {
+    public ReadAttempt(
+            PartitionAccess access,
+            List<Arc> partitions,
+            RecentPrimaries recentPrimaries,
+            long reservedBytes,
+            Listener listener) {
         this.access = access;
+        this.partitions = partitions;
+        this.intents = new IntentResolution(access, partitions, recentPrimaries);
         this.reservedBytes = reservedBytes;
         this.isSequential = reservedBytes == SEQUENTIAL_BYTES;
         this.listener = listener;
     }
 
     /** With {@code expectsSinglePartition}, a first step that has only one partition takes no commit pause. */
-    public void start(List<Scan> scans, List<Arc> partitions, boolean expectsSinglePartition) {
+    public void start(List<Scan> scans, boolean expectsSinglePartition) {
+        expectedPrimaries = isSequential ? List.of() : intents.takeRecentPrimaries();
         isSinglePartition = expectsSinglePartition;
         scans.forEach(scan -> mergers.add(new ScanMerger(scan, partitions)));
         readNextPartitions();
@@ -95,7 +120,13 @@ public final class ReadAttempt {
     private void readNextPartitions() {
         long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
         Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
+        boolean hasReachedWorkLimit = false;
         for (ScanMerger merger : mergers) {
+            // Each request of a sequential attempt has a work limit of its own, and their sum would exceed any timeout.
+            if (isSequential && hasReachedWorkLimit) {
+                merger.deferIfLong();
+            }
+            hasReachedWorkLimit |= merger.isSuspended();
             long mergerBytes = isSequential ? merger.trimDocuments(remainingBytes) : 0;
             for (Arc partition : takePartitionsToScan(merger)) {
                 readers.computeIfAbsent(partition, ignored -> new ArrayList<>()).add(merger);
@@ -105,6 +136,13 @@ public final class ReadAttempt {
             }
             remainingBytes -= mergerBytes;
         }
+        readers.keySet().forEach(unneededPrimaries::remove);
+        for (Arc primary : expectedPrimaries) {
+            if (readers.putIfAbsent(primary, List.of()) == null) {
+                unneededPrimaries.add(primary);
+            }
+        }
+        expectedPrimaries = List.of();
         isSinglePartition &= !hasSkippedSeal && lastVersions.size() + readers.size() == 1;
         if (readers.isEmpty() && isSinglePartition) {
             sendResult();
@@ -127,7 +165,7 @@ public final class ReadAttempt {
         if (slowReaders.isEmpty() || slowReaders.size() == readers.size()) {
             scanPartitions(readers, limit, nextStep);
         } else {
-            readers.keySet().removeAll(slowReaders.keySet());
+            readers.keySet().removeIf(slowReaders::containsKey);
             scanPartitions(slowReaders, limit, () -> scanPartitions(readers, limit, nextStep));
         }
     }
@@ -159,9 +197,11 @@ public final class ReadAttempt {
             ScanMerger merger = next.getValue().get(0);
             merger.trimDocuments(remainingBytes);
             if (!merger.endsBefore(partition)) {
+                // A remainder must advance even without room, to learn whether a document follows the deleted ones.
+                long minBytes = merger.hasRemainder(partition) ? 1 : 0;
                 scanPartitions(
                         Map.ofEntries(next),
-                        ScanLimit.stopAfter(Math.max(0, remainingBytes - merger.sumBytesBefore(partition))),
+                        ScanLimit.stopAfter(Math.max(minBytes, remainingBytes - merger.sumBytesBefore(partition))),
                         () -> readSequentially(readers, remainingBytes));
                 return;
             }
@@ -170,16 +210,17 @@ public final class ReadAttempt {
     }
 
     private List<Arc> takePartitionsToScan(ScanMerger merger) {
-        List<Arc> partitions = new ArrayList<>();
+        List<Arc> unsealed = new ArrayList<>();
         for (Arc partition :
                 merger.takeNextPartitions(next -> access.wasEmpty(PartitionInterval.of(next, merger.getScan())))) {
-            if (access.skipIfSealed(PartitionInterval.of(partition, merger.getScan()))) {
+            if (merger.getScan().index() == null
+                    && access.skipIfSealed(PartitionInterval.of(partition, merger.getScan()))) {
                 hasSkippedSeal = true;
             } else {
-                partitions.add(partition);
+                unsealed.add(partition);
             }
         }
-        return partitions;
+        return unsealed;
     }
 
     private void scanPartitions(Map<Arc, List<ScanMerger>> readers, ScanLimit limit, Runnable onUnchanged) {
@@ -189,8 +230,8 @@ public final class ReadAttempt {
                     .map(merger -> isSequential ? merger.clipScanToResult(partition) : merger.clipScan(partition))
                     .toList();
             Consumer<Response> callback = response -> {
-                acceptResponse(partition, partitionMergers, response);
-                completeRequest(onUnchanged);
+                acceptResponse(partition, partitionMergers, scans, response);
+                completeRequest(() -> resolveIntents(onUnchanged));
             };
             if (isSinglePartition) {
                 access.readPartition(partition, scans, limit, callback);
@@ -201,13 +242,50 @@ public final class ReadAttempt {
         });
     }
 
+    /** Scans the primaries that the waiting results still need, completes those results, and runs {@code onResolved}. */
+    private void resolveIntents(Runnable onResolved) {
+        if (!intents.hasWaitingResult()) {
+            onResolved.run();
+            return;
+        }
+        isSinglePartition = false;
+        Set<Arc> primaries = intents.findPrimaries();
+        if (primaries == null) {
+            endCommitPauses();
+            listener.onRefusal(
+                    Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "the primary of an intent is in an unknown arc"));
+            return;
+        }
+        unneededPrimaries.removeAll(primaries);
+        Map<Arc, List<ScanMerger>> readers = new LinkedHashMap<>();
+        primaries.stream()
+                .filter(primary -> !lastVersions.containsKey(primary))
+                .forEach(primary -> readers.put(primary, List.of()));
+        if (readers.isEmpty()) {
+            intents.mergeWaitingResults(deferredPuts);
+            onResolved.run();
+        } else {
+            scanPartitions(readers, new ScanLimit(0, 0), onResolved);
+        }
+    }
+
     private void startValidation() {
+        if (!deferredPuts.trySelectNeeded(mergers, reservedBytes - receivedBytes)) {
+            endCommitPauses();
+            listener.onRefusal(Response.ErrorResponse.of(
+                    ErrorCode.TOO_LARGE, "the result has too many or too large documents of intents"));
+            return;
+        }
         pausedPartitions.clear();
-        pendingCount = lastVersions.size() + 1;
+        pendingCount = lastVersions.size() - unneededPrimaries.size() + 1;
         for (Arc partition : List.copyOf(lastVersions.keySet())) {
-            access.readVersion(partition, response -> {
-                acceptResponse(partition, List.of(), response);
-                completeRequest(this::sendResult);
+            access.readVersion(partition, deferredPuts.listNeeded(partition), response -> {
+                if (!unneededPrimaries.contains(partition)) {
+                    acceptResponse(partition, List.of(), List.of(), response);
+                    hasConflict |= response instanceof Response.PartitionResult result
+                            && !deferredPuts.tryAddResults(result.results());
+                    completeRequest(this::sendResult);
+                }
             });
         }
         access.checkSeals((areValid, contactedNodes) -> {
@@ -217,13 +295,14 @@ public final class ReadAttempt {
         });
     }
 
-    private void acceptResponse(Arc partition, List<ScanMerger> partitionMergers, Response response) {
+    private void acceptResponse(Arc partition, List<ScanMerger> partitionMergers, List<Scan> scans, Response response) {
         if (response instanceof Response.ErrorResponse errorResponse) {
             nodes.addAll(errorResponse.nodes());
             if (errorResponse.code() == ErrorCode.TOO_LARGE && !isSequential && !partitionMergers.isEmpty()) {
                 oversizedReaders.put(partition, partitionMergers);
-            } else if (refusal == null) {
-                refusal = errorResponse;
+            } else {
+                intents.recordRefusal(partition);
+                refusal = refusal == null ? errorResponse : refusal;
             }
             return;
         }
@@ -234,17 +313,37 @@ public final class ReadAttempt {
             return;
         }
         receivedBytes += ReplyBytes.sumResults(result.results());
+        IntentReport report = result.intents();
+        IntentOverlay[] overlays = new IntentOverlay[result.results().size()];
+        if (report != null) {
+            receivedBytes += report.countBytes();
+            intents.addCommitRows(report);
+            report.overlays().forEach(overlay -> overlays[overlay.scanIndex()] = overlay);
+        }
         for (int index = 0; index < partitionMergers.size(); index++) {
             ScanMerger merger = partitionMergers.get(index);
             ScanResult scanResult = result.results().get(index);
+            IntentOverlay overlay = overlays[index];
             boolean wasClipped = isSequential && merger.isTruncated();
-            if (!access.canResumeScan() || !merger.tryResumeScan(partition, scanResult)) {
+            if (overlay == null) {
                 merger.addResult(partition, scanResult);
+            } else {
+                intents.addWaitingResult(
+                        partition,
+                        scans.get(index),
+                        scanResult,
+                        overlay,
+                        merged -> merger.addMergedResult(partition, merged, overlay.countDeletes()));
             }
             access.recordScan(
                     partition,
                     PartitionInterval.of(partition, merger.getScan()),
-                    !wasClipped && scanResult.documents().isEmpty() && !scanResult.hasMore());
+                    !wasClipped
+                            && overlay == null
+                            && merger.getScan().index() == null
+                            && merger.getScan().getSelection().where().isEmpty()
+                            && scanResult.documents().isEmpty()
+                            && !scanResult.hasMore());
         }
     }
 
@@ -269,13 +368,14 @@ public final class ReadAttempt {
 
     /** They would otherwise last as long as any later attempt has asked for. */
     private void endCommitPauses() {
-        pausedPartitions.forEach(partition -> access.readVersion(partition, ignored -> {}));
+        pausedPartitions.forEach(partition -> access.readVersion(partition, List.of(), ignored -> {}));
     }
 
     private void sendResult() {
         List<ScanResult> results = new ArrayList<>();
         long remainingBytes = ScanLimit.FULL_REPLY.stopBytes();
         for (ScanMerger merger : mergers) {
+            deferredPuts.completeDocuments(merger);
             ScanResult result = merger.createResult(remainingBytes);
             remainingBytes -= ReplyBytes.sumResults(List.of(result));
             results.add(result);

@@ -1,6 +1,8 @@
 package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Feature;
+import io.arcstore.model.Interval;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
@@ -30,14 +32,12 @@ class ReadCall extends ArcCall {
 
     private static final int DELAY_PER_CROSS_ARC_LATENCY = 3;
 
-    /** The format version from which any partition coordinates reads, and not only the one that contains the root. */
-    private static final int ANY_COORDINATOR_VERSION = 6;
-
     private static final long CANCELLATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final ReadPlan plan;
     private final List<Candidate> candidates = new ArrayList<>(1);
     private @Nullable ProbeCall probes;
+    private @Nullable WitnessCheck witnessCheck;
     private long confirmationDeadlineNanos;
     private boolean isCrossArc;
     private boolean wasEnclosed;
@@ -52,25 +52,18 @@ class ReadCall extends ArcCall {
 
     @Override
     Arc findArc() {
-        Arc enclosing = context.table().findEnclosing(plan.scans(), Scan::interval);
+        Arc enclosing = context.table().findEnclosing(plan.scans(), Scan::getDocumentInterval);
         isCrossArc = enclosing == null;
         if (enclosing != null) {
             return enclosing;
         }
-        return context.table()
-                .getContaining(
-                        getEnabledVersion() < ANY_COORDINATOR_VERSION ? plan.root() : plan.coordinatorPosition());
-    }
-
-    private int getEnabledVersion() {
-        return context.table().getTopology().getCluster().getVersion().enabled();
+        return context.table().getContaining(plan.coordinatorPosition());
     }
 
     /** A small read of one arc costs no more than its cancellation would. Any other can occupy nodes for seconds. */
     @Override
     Request.Read createRequest(Arc arc) {
-        if ((!isCrossArc && context.requestClass() == RequestClass.SMALL)
-                || getEnabledVersion() < Request.CancelRead.FORMAT_VERSION) {
+        if (!isCrossArc && context.requestClass() == RequestClass.SMALL) {
             return new Request.Read(arc.id(), arc.getEpoch(), plan.root(), plan.scans());
         }
         long cancellationId =
@@ -88,21 +81,39 @@ class ReadCall extends ArcCall {
             return null;
         }
         wasEnclosed = !isCrossArc;
+        if (isCrossArc && witnessCheck == null) {
+            witnessCheck = new WitnessCheck(context.table(), plan.scans());
+        }
         Request.Read read = createRequest(arc);
         if (isOrdinary
+                || route.isInOutage(nowNanos)
                 || isCrossArc
                 || arc.owners().size() != OWNER_COUNT
-                || (probes == null ? reader.queue.getPendingCount() >= MAX_PENDING_ATTEMPTS : probes.route != route)) {
+                || (probes == null ? isBusy(reader) : probes.route != route)) {
             return read;
         }
         if (probes == null) {
             probes = new ProbeCall(
                     this,
                     route,
-                    new Request.Probe(arc.id(), plan.scans().get(0).interval().start()));
+                    new Request.Probe(
+                            arc.id(), plan.scans().get(0).getDocumentInterval().start()));
         }
         Peer voter = probes.probeVoterFor(reader, nowNanos);
         return voter == null ? read : new Request.TentativeRead(read, Objects.requireNonNull(voter.nodeId), true);
+    }
+
+    private boolean isBusy(Peer reader) {
+        return reader.queue.getPendingCount() >= MAX_PENDING_ATTEMPTS
+                && !context.table().isLocal(reader);
+    }
+
+    /** A node reads its own replica, which needs no socket. */
+    @Override
+    @Nullable
+    Peer findPreferredReader(Route route) {
+        Peer local = context.table().findLocalOwner(route);
+        return local == null || local.isStalled() || route.isExcluded(local, dispatcher.getNanos()) ? null : local;
     }
 
     /** A second coordinator makes the reads of a split root conflict, so they are late only by their own standard. */
@@ -136,6 +147,17 @@ class ReadCall extends ArcCall {
                     + CONFIRMATION_TIMEOUT_DELAYS * context.hedgePolicy().getDelayNanos();
             checkCandidates(nowNanos);
             return;
+        }
+        if (witnessCheck != null && response instanceof Response.ReadResult result) {
+            Arc contradicted = witnessCheck.findContradictedArc(result.witnesses());
+            if (contradicted != null) {
+                // An override may have voided the positions since.
+                witnessCheck = new WitnessCheck(context.table(), plan.scans());
+                Response.PositionRefusal refusal = new Response.PositionRefusal(/* isApplied= */ false);
+                onResponse(attempt, context.monitor().reportRefusedPosition(contradicted, refusal, nowNanos), nowNanos);
+                return;
+            }
+            witnessCheck.recordPositions(result.witnesses());
         }
         if (attempt.request instanceof Request.TentativeRead request
                 && response instanceof Response.ReadResult result
@@ -177,14 +199,20 @@ class ReadCall extends ArcCall {
     void recordUnansweredAttempt(Attempt attempt) {
         super.recordUnansweredAttempt(attempt);
         Objects.requireNonNull(attempt.arc).owners().forEach(this::recordNode);
-        if (isCrossArc) {
-            getRead(attempt).scans().stream()
-                    .flatMap(scan -> context.table().findOverlapping(scan.interval()).stream())
-                    .forEach(partition -> partition.owners().forEach(this::recordNode));
+        Request.Read read = getRead(attempt);
+        List<Interval> intervals = List.of();
+        if (read.partitionStep() == null && context.table().getTopology().isEnabled(Feature.CHANGE_SETS)) {
+            // The primary of an intent can be any partition of the root.
+            intervals = List.of(Interval.ofSubtree(plan.root()));
+        } else if (isCrossArc) {
+            intervals = read.scans().stream().map(Scan::getDocumentInterval).toList();
         }
+        intervals.stream()
+                .flatMap(interval -> context.table().findOverlapping(interval).stream())
+                .forEach(partition -> partition.owners().forEach(this::recordNode));
     }
 
-    private static Request.Read getRead(Attempt attempt) {
+    static Request.Read getRead(Attempt attempt) {
         return attempt.request instanceof Request.TentativeRead tentative
                 ? tentative.read()
                 : (Request.Read) attempt.request;

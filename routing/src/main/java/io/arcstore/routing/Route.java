@@ -7,6 +7,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What is known of one arc. Only the descriptor and the low watermark affect correctness; the rest are hints. */
 final class Route {
+    /** An arc that refuses all calls for longer is in an outage. */
+    static final long MAX_FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** After this long without a refusal, nothing is known of an outage. */
+    private static final long REFUSAL_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The newest known descriptor with this id. */
@@ -19,6 +25,10 @@ final class Route {
 
     @Nullable
     String leader;
+    /** The last owner that has named another node as a leader that it reaches, unless it has withdrawn that. */
+    @Nullable
+    Peer follower;
+
     /** The preferred leader in the topology that the hints were last reset from. */
     @Nullable
     String preferredLeader;
@@ -36,6 +46,9 @@ final class Route {
     /** When a call last asked a node other than the believed leader. It limits all calls to the arc together. */
     long lastPollNanos = Long.MIN_VALUE / 2;
 
+    /** When the arc may next get the report of a write that it lacks. */
+    long nextReportNanos;
+
     int pollCount;
     long readCount;
 
@@ -44,6 +57,12 @@ final class Route {
 
     private @Nullable Peer excludedPeer;
     private long exclusionEndNanos;
+    private long lastAnswerNanos = -1;
+
+    /** The first and the last refusal since the last answer, or -1. */
+    private long firstRefusalNanos = -1;
+
+    private long lastRefusalNanos = -1;
 
     Route(Arc arc) {
         this.arc = arc;
@@ -64,6 +83,31 @@ final class Route {
 
     boolean isExcluded(Peer peer, long nowNanos) {
         return peer == excludedPeer && nowNanos < exclusionEndNanos;
+    }
+
+    void recordRefusal(long nowNanos) {
+        if (!isRefusing(nowNanos)) {
+            firstRefusalNanos = nowNanos;
+        }
+        lastRefusalNanos = nowNanos;
+    }
+
+    void recordAnswer(long nowNanos) {
+        lastAnswerNanos = nowNanos;
+        firstRefusalNanos = -1;
+        lastRefusalNanos = -1;
+    }
+
+    boolean hasAnsweredAfter(long nanos) {
+        return lastAnswerNanos > nanos;
+    }
+
+    boolean isInOutage(long nowNanos) {
+        return isRefusing(nowNanos) && lastRefusalNanos - firstRefusalNanos >= MAX_FAILOVER_NANOS;
+    }
+
+    private boolean isRefusing(long nowNanos) {
+        return lastRefusalNanos >= 0 && nowNanos - lastRefusalNanos < REFUSAL_EXPIRY_NANOS;
     }
 
     void updateDescriptor(Arc descriptor) {

@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +38,67 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteTable {
     private final List<String> seeds;
+    private final WriteFrequencies writeFrequencies = new WriteFrequencies();
+    private final SeenPositions seenPositions;
     private final Map<Long, Route> routes = new HashMap<>();
     private final List<Arc> unlistedArcs = new ArrayList<>();
     private final Map<String, Peer> peersByAddress = new LinkedHashMap<>();
     private @Nullable Topology topology;
     private @Nullable SignedHistory signedHistory;
 
-    RouteTable(List<String> seeds) {
+    /** The cluster of the first topology, or null if the seeds decide. */
+    @Nullable
+    String expectedClusterId;
+
+    /** The node in whose process the router runs, or null. */
+    @Nullable
+    String localNodeId;
+
+    /** The voter that the router of a node has probed last, or null. */
+    @Nullable
+    Peer lastLocalVoter;
+
+    /** Supplies the scope of the running call. */
+    Supplier<@Nullable CallScope> scopeSupplier = () -> null;
+
+    RouteTable(List<String> seeds, SeenPositions seenPositions) {
         this.seeds = List.copyOf(seeds);
+        this.seenPositions = seenPositions;
+    }
+
+    WriteFrequencies getWriteFrequencies() {
+        return writeFrequencies;
+    }
+
+    /** Returns the positions of the caller of the running call. */
+    SeenPositions getSeenPositions() {
+        CallScope scope = scopeSupplier.get();
+        return scope == null ? seenPositions : scope.getPositions();
+    }
+
+    /** See {@link CallScope#checkOwner}. */
+    void checkOwner(Position root) {
+        CallScope scope = scopeSupplier.get();
+        if (scope != null) {
+            scope.checkOwner(this, root);
+        }
+    }
+
+    boolean isLocal(Peer peer) {
+        return localNodeId != null && localNodeId.equals(peer.nodeId);
+    }
+
+    /** Returns the local node if it owns the arc of {@code route}, and otherwise null. */
+    @Nullable
+    Peer findLocalOwner(Route route) {
+        if (localNodeId != null && route.arc.owners().contains(localNodeId)) {
+            for (Peer peer : getCandidates(route)) {
+                if (isLocal(peer)) {
+                    return peer;
+                }
+            }
+        }
+        return null;
     }
 
     @Nullable
@@ -90,6 +144,9 @@ final class RouteTable {
 
     /** A {@code candidate} that {@code isFresh} also replaces one of the same epoch, whose root token may have been retired. */
     void offerSignedHistory(SignedHistory candidate, boolean isFresh) {
+        if (topology != null && candidate.clusterId().equals(topology.getClusterId())) {
+            seenPositions.observeHistory(candidate.history());
+        }
         SignedHistory current = topology == null ? null : findSignedHistory();
         long minEpoch = current == null ? 0 : current.history().epoch() + (isFresh ? 0 : 1);
         if (candidate.history().epoch() >= minEpoch && isOnHistory(candidate.clusterId(), candidate.history())) {
@@ -114,6 +171,10 @@ final class RouteTable {
             routes.clear();
             unlistedArcs.clear();
         }
+        if (topology != null && !newTopology.getClusterId().equals(topology.getClusterId())) {
+            seenPositions.clear();
+        }
+        seenPositions.observeHistory(newTopology.getHistory());
         topology = newTopology;
         Set<String> addresses = new HashSet<>(seeds);
         for (Member member : newTopology.getCluster().members()) {
@@ -180,10 +241,14 @@ final class RouteTable {
 
     /** Returns disjoint descriptors, by start position. They leave a gap while only some child arcs of a split are known. */
     List<Arc> findOverlapping(Interval interval) {
+        List<Arc> overlapping = getTopology().getArcIndex().findOverlapping(interval);
+        if (unlistedArcs.isEmpty() && overlapping.size() == 1) {
+            Arc arc = getRoute(overlapping.get(0)).arc;
+            return arc.extent().overlaps(interval) ? List.of(arc) : List.of();
+        }
         List<Arc> unlisted =
                 unlistedArcs.stream().map(arc -> getRoute(arc).arc).distinct().toList();
-        Stream<Arc> listed =
-                getTopology().getArcIndex().findOverlapping(interval).stream().map(arc -> getRoute(arc).arc);
+        Stream<Arc> listed = overlapping.stream().map(arc -> getRoute(arc).arc);
         return Stream.concat(listed, unlisted.stream())
                 .filter(arc -> arc.extent().overlaps(interval))
                 .filter(arc -> unlisted.stream()
@@ -193,6 +258,19 @@ final class RouteTable {
                                 (Arc arc) -> arc.extent().interval().start())
                         .thenComparingLong(Arc::id))
                 .toList();
+    }
+
+    /** Returns the one of {@link #findOverlapping} that contains {@code position}, or null. */
+    @Nullable
+    Arc findCurrentContaining(Position position) {
+        Arc listed = unlistedArcs.isEmpty() ? getTopology().getArcIndex().findContaining(position) : null;
+        if (listed != null && getRoute(listed).arc.revision() == listed.revision()) {
+            return listed;
+        }
+        return findOverlapping(Interval.ofDocument(position)).stream()
+                .filter(arc -> arc.extent().contains(position))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Like {@link #findOverlapping}, but returns null if the descriptors leave a gap. */

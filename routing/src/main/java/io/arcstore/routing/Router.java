@@ -7,19 +7,27 @@ import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RestoreRun;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.BackupRequest;
+import io.arcstore.protocol.ChangeRequest;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.CredentialRequest;
+import io.arcstore.protocol.FeedPage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.SignedHistory;
+import io.arcstore.protocol.write.PartAddress;
+import io.arcstore.protocol.write.WriteResult;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -41,6 +49,7 @@ public final class Router {
     private final IdentityCheck identityCheck;
     private final RouterContext context;
     private final SplitRootReader splitRootReader;
+    private final FeedNodes feedNodes = new FeedNodes();
     private final long clientId;
     private long writeCount;
     private long captureCount;
@@ -51,23 +60,46 @@ public final class Router {
      * @param random must differ between routers and between starts, because it supplies the request ids
      */
     public Router(Scheduler scheduler, RandomGenerator random, RequestSender sender, List<String> seeds) {
-        this(scheduler, random, sender, seeds, RequestClass.MIXED);
+        this(scheduler, random, sender, seeds, RequestClass.MIXED, new SeenPositions());
     }
 
-    /** Creates a router whose connections carry the requests of {@code requestClass}. */
+    /** Creates a router whose connections carry the requests of {@code requestClass}. The routers of one client share {@code seenPositions}. */
     public Router(
             Scheduler scheduler,
             RandomGenerator random,
             RequestSender sender,
             List<String> seeds,
-            RequestClass requestClass) {
+            RequestClass requestClass,
+            SeenPositions seenPositions) {
         this.dispatcher = new Dispatcher(scheduler, random, sender);
-        this.table = new RouteTable(seeds);
+        this.table = new RouteTable(seeds, seenPositions);
+        table.scopeSupplier = dispatcher::findScope;
         this.identityCheck = new IdentityCheck(dispatcher, table);
         this.context = new RouterContext(
-                dispatcher, table, new HedgePolicy(), new ClusterMonitor(dispatcher, table, random), requestClass);
+                dispatcher,
+                table,
+                new HedgePolicy(),
+                new RetryBudget(random),
+                new DetourBudget(),
+                new ClusterMonitor(dispatcher, table, random),
+                requestClass);
         this.splitRootReader = new SplitRootReader(context, random);
         this.clientId = random.nextLong();
+    }
+
+    /** Makes the router ignore the seeds of any other cluster. With null, the seeds decide. It precedes the first call. */
+    public void setExpectedClusterId(@Nullable String clusterId) {
+        table.expectedClusterId = clusterId;
+    }
+
+    /** Makes the router prefer the replicas of the node in whose process it runs. It precedes the first call. */
+    public void setLocalNodeId(String nodeId) {
+        table.localNodeId = nodeId;
+    }
+
+    /** Runs {@code starter}, whose calls belong to {@code scope}, and so do all calls that those start. */
+    public void runInScope(@Nullable CallScope scope, Runnable starter) {
+        dispatcher.runInScope(scope, starter);
     }
 
     /** Delivers a response. One with an unknown {@code callId} is ignored. */
@@ -157,12 +189,30 @@ public final class Router {
         return table.findTopology();
     }
 
+    public AttemptCounts getAttemptCounts() {
+        return dispatcher.attemptCounts;
+    }
+
     /**
      * Returns the newest known descriptors that overlap {@code interval}, by start position. It needs a topology. They
      * can be stale, and leave a gap while only some child arcs of a split are known.
      */
     public List<Arc> findArcs(Interval interval) {
         return table.findOverlapping(interval);
+    }
+
+    /** Returns the one of {@link #findArcs} that contains {@code position}, or null. */
+    public @Nullable Arc findArc(Position position) {
+        return table.findCurrentContaining(position);
+    }
+
+    /** Returns the believed leader of {@code arc}, or null. */
+    public @Nullable String findLeaderId(Arc arc) {
+        return table.getRoute(arc).leader;
+    }
+
+    public void forgetLeader(Arc arc) {
+        table.getRoute(arc).setLeader(null);
     }
 
     /** Like {@link #findArcs}, but returns null while the descriptors leave a gap. */
@@ -199,10 +249,65 @@ public final class Router {
             Consumer<Page> onSuccess,
             Consumer<ArcstoreException> onFailure) {
         compileAndRun(
-                () -> ReadPlan.compile(Coordinate.parse(coordinate), subrings, getRootDepths()),
+                () -> {
+                    ReadPlan plan = ReadPlan.compile(Coordinate.parse(coordinate), subrings, getRootDepths());
+                    table.checkOwner(plan.root());
+                    return plan;
+                },
                 timeoutNanos,
                 onFailure,
-                (plan, remainingNanos) -> startRead(plan, List.of(), remainingNanos, onSuccess, onFailure));
+                (plan, remainingNanos) -> startRead(plan, remainingNanos, onSuccess, onFailure));
+    }
+
+    /** Yields the document at each of {@code coordinates}, which may lie in any roots. Together they are no snapshot. */
+    public void getDocuments(
+            List<String> coordinates,
+            PartialResultBudget budget,
+            long timeoutNanos,
+            Consumer<List<Optional<Document>>> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        MultiGet.Reader reader = this::startRead;
+        compileAndRun(
+                () -> new MultiGet(context, reader, budget, coordinates, onSuccess, onFailure),
+                timeoutNanos,
+                onFailure,
+                MultiGet::start);
+    }
+
+    /** Reads the page of {@code query} at its cursor. */
+    public void scanPage(
+            ScanQuery query,
+            PartialResultBudget budget,
+            long timeoutNanos,
+            Consumer<ScanPage> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        compileAndRun(
+                () -> new ScanPager(context, budget, query, onSuccess, onFailure),
+                timeoutNanos,
+                onFailure,
+                ScanPager::start);
+    }
+
+    /** Reads the page of {@code query} at its cursor. */
+    public void queryPage(
+            IndexQuery query,
+            PartialResultBudget budget,
+            long timeoutNanos,
+            Consumer<QueryPage> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        IndexReader.PlanReader reader =
+                (plan, nanos, onResults, onError) -> runScans(plan, List.of(), nanos, onResults, onError);
+        compileAndRun(
+                () -> {
+                    IndexReader indexReader = new IndexReader(context, reader, budget, query, onSuccess, onFailure);
+                    if (query.root() != null) {
+                        table.checkOwner(PositionCodec.encode(Coordinate.parse(query.root()), getRootDepths()));
+                    }
+                    return indexReader;
+                },
+                timeoutNanos,
+                onFailure,
+                IndexReader::start);
     }
 
     /** Applies {@code operations} atomically and at most once, and yields the version of the documents that they stored. */
@@ -211,18 +316,74 @@ public final class Router {
             long timeoutNanos,
             Consumer<Long> onSuccess,
             Consumer<ArcstoreException> onFailure) {
+        executeBatch(operations, timeoutNanos, result -> onSuccess.accept(result.version()), onFailure);
+    }
+
+    /** Like {@link #write}, and also yields the results of the operations. */
+    public void executeBatch(
+            List<Operation> operations,
+            long timeoutNanos,
+            Consumer<WriteResult> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        startWrite(operations, /* isTransaction= */ false, RestoreRun.NO_ID, timeoutNanos, onSuccess, onFailure);
+    }
+
+    /** Like {@link #executeBatch}, for operations in several roots. */
+    public void executeTransaction(
+            List<Operation> operations,
+            long timeoutNanos,
+            Consumer<WriteResult> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        startWrite(operations, /* isTransaction= */ true, RestoreRun.NO_ID, timeoutNanos, onSuccess, onFailure);
+    }
+
+    /** Starts a batch or a transaction; see {@link Request.Write#restoreId}. */
+    public void startWrite(
+            List<Operation> operations,
+            boolean isTransaction,
+            long restoreId,
+            long timeoutNanos,
+            Consumer<WriteResult> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
         compileAndRun(
-                () -> WritePlan.compile(operations, getRootDepths()),
+                () -> {
+                    WritePlan plan = WritePlan.compile(operations, isTransaction, restoreId, getRootDepths());
+                    if (!isTransaction) {
+                        table.checkOwner(plan.getRoot(0));
+                    }
+                    return plan;
+                },
                 timeoutNanos,
                 onFailure,
                 (plan, remainingNanos) -> dispatcher.start(new WriteCall(
                         context, new RequestId(clientId, ++writeCount), plan, remainingNanos, reply -> {
                             if (reply.response() instanceof Response.WriteResult result) {
-                                onSuccess.accept(result.version());
+                                onSuccess.accept(new WriteResult(result.version(), result.results()));
                             } else {
                                 onFailure.accept(createFailure(reply.response()));
                             }
                         })));
+    }
+
+    /** Reads the next page of a feed. {@code timeoutNanos} starts after the wait of {@code request}. */
+    public void readFeed(
+            ChangeRequest.ReadFeed request,
+            long timeoutNanos,
+            Consumer<FeedPage> onSuccess,
+            Consumer<ArcstoreException> onFailure) {
+        Consumer<Response> callback = response -> {
+            if (response instanceof FeedPage page) {
+                onSuccess.accept(page);
+            } else {
+                onFailure.accept(createFailure(response));
+            }
+        };
+        compileAndRun(
+                () -> request,
+                timeoutNanos,
+                onFailure,
+                (same, remainingNanos) ->
+                        dispatcher.start(new FeedCall(context, feedNodes, same, remainingNanos, callback)));
     }
 
     /** Reads the page at {@code cursor} of an export of the subtree of {@code coordinate}, or of everything for null. */
@@ -247,7 +408,7 @@ public final class Router {
 
     /**
      * Yields the last version of every arc that overlaps the non-empty {@code interval}. With {@code isRetained}, the
-     * versions are of one moment, and nodes retain a snapshot of each.
+     * versions are of one moment, and nodes retain a snapshot of each. The interval must then consist of whole roots.
      *
      * @param minVersion if positive, the last version of each arc is first advanced to it, and nothing is retained
      * @param timeoutNanos applies to each of a bounded number of steps
@@ -259,16 +420,26 @@ public final class Router {
             long timeoutNanos,
             Consumer<List<CapturedArc>> onSuccess,
             Consumer<ArcstoreException> onFailure) {
-        startCapture(interval, isRetained, minVersion, /* mayDelegate= */ true, timeoutNanos, onSuccess, onFailure);
+        startCapture(
+                interval,
+                isRetained,
+                minVersion,
+                /* mayDelegate= */ true,
+                /* appliesIntents= */ true,
+                timeoutNanos,
+                onSuccess,
+                onFailure);
     }
 
     /** Serves a {@link BackupRequest.CaptureInterval} on a node. */
-    public void coordinateCapture(Interval interval, long timeoutNanos, Consumer<Response> responder) {
+    public void coordinateCapture(
+            BackupRequest.CaptureInterval capture, long timeoutNanos, Consumer<Response> responder) {
         startCapture(
-                interval,
+                capture.interval(),
                 /* isRetained= */ true,
                 0,
                 /* mayDelegate= */ false,
+                capture.appliesIntents(),
                 timeoutNanos,
                 arcs -> responder.accept(new Response.CaptureResult(
                         arcs.stream().map(CapturedArc::toSnapshot).toList())),
@@ -280,6 +451,7 @@ public final class Router {
             boolean isRetained,
             long minVersion,
             boolean mayDelegate,
+            boolean appliesIntents,
             long timeoutNanos,
             Consumer<List<CapturedArc>> onSuccess,
             Consumer<ArcstoreException> onFailure) {
@@ -292,6 +464,7 @@ public final class Router {
                         isRetained,
                         minVersion,
                         mayDelegate,
+                        appliesIntents,
                         timeoutNanos,
                         onSuccess,
                         onFailure),
@@ -330,6 +503,16 @@ public final class Router {
             Consumer<ArcReply> callback) {
         dispatcher.start(new IdempotentCall(
                 context, target, () -> table.getStripe(boundary, stripeIndex), requestFactory, timeoutNanos, callback));
+    }
+
+    /** Like {@link #callArc}, to the leader of a part of a transaction, with a request of {@code requestBytes}. */
+    public void callPart(
+            PartAddress address,
+            long requestBytes,
+            Function<Arc, @Nullable Request> requestFactory,
+            long timeoutNanos,
+            Consumer<ArcReply> callback) {
+        dispatcher.start(new PartCall(context, address, requestBytes, requestFactory, timeoutNanos, callback));
     }
 
     /** Like {@link #callArc}, to the leader of the controller. It fetches a topology if there is none. */
@@ -379,7 +562,10 @@ public final class Router {
         ErrorResponseException(Response.ErrorResponse errorResponse, List<String> contactedNodes) {
             super(
                     errorResponse.code() == ErrorCode.NO_READ_MEMORY ? ErrorCode.OVERLOADED : errorResponse.code(),
-                    errorResponse.message());
+                    errorResponse.message(),
+                    errorResponse.operationIndex() == null
+                            ? OptionalInt.empty()
+                            : OptionalInt.of(errorResponse.operationIndex()));
             this.contactedNodes = contactedNodes;
         }
 
@@ -440,27 +626,34 @@ public final class Router {
     }
 
     private void startRead(
+            ReadPlan plan, long timeoutNanos, Consumer<Page> onSuccess, Consumer<ArcstoreException> onFailure) {
+        runScans(
+                plan,
+                List.of(),
+                timeoutNanos,
+                (epoch, nodes, results) -> onSuccess.accept(new Page(epoch, nodes, plan.createResults(results))),
+                onFailure);
+    }
+
+    private void runScans(
             ReadPlan plan,
             List<String> earlierNodes,
             long timeoutNanos,
-            Consumer<Page> onSuccess,
+            ReadPlan.ResultConsumer onSuccess,
             Consumer<ArcstoreException> onFailure) {
         if (plan.scans().isEmpty()) {
-            onSuccess.accept(new Page(table.getEpoch(), List.of(), plan.createResults(List.of())));
+            onSuccess.accept(table.getEpoch(), List.of(), List.of());
             return;
         }
         long startNanos = dispatcher.getNanos();
         Consumer<ArcReply> callback = reply -> {
             List<String> contactedNodes = mergeNodes(reply.contactedNodes(), earlierNodes);
             if (reply.response() instanceof Response.ReadResult result) {
-                onSuccess.accept(new Page(
-                        result.topologyEpoch(),
-                        mergeNodes(result.nodes(), contactedNodes),
-                        plan.createResults(result.results())));
+                onSuccess.accept(result.topologyEpoch(), mergeNodes(result.nodes(), contactedNodes), result.results());
             } else if (reply.response() instanceof Response.ErrorResponse error
                     && error.code() == ErrorCode.STALE_EPOCH) {
                 long remainingNanos = Math.max(0, timeoutNanos - (dispatcher.getNanos() - startNanos));
-                startRead(plan, contactedNodes, remainingNanos, onSuccess, onFailure);
+                runScans(plan, contactedNodes, remainingNanos, onSuccess, onFailure);
             } else {
                 onFailure.accept(createFailure(reply.response(), contactedNodes));
             }

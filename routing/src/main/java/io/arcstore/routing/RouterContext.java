@@ -7,5 +7,7 @@ record RouterContext(
         Dispatcher dispatcher,
         RouteTable table,
         HedgePolicy hedgePolicy,
+        RetryBudget retryBudget,
+        DetourBudget detourBudget,
         ClusterMonitor monitor,
         RequestClass requestClass) {}

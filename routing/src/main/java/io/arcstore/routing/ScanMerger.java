@@ -2,17 +2,22 @@ package io.arcstore.routing;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Interval;
+import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Stripe;
+import io.arcstore.protocol.IndexScope;
+import io.arcstore.protocol.IntentOverlay;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.Selection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +27,10 @@ final class ScanMerger {
     /** A stripe is asked for its expected share of the limit, plus this many standard deviations. */
     private static final int SHARE_DEVIATIONS = 4;
 
+    /** For a count it selects keys, because the numbers of stripes that end at different positions could not be added. */
     private final Scan scan;
+
+    private final boolean isCount;
     private final Comparator<Position> order;
 
     /** In the order in which the scan enters them. */
@@ -42,10 +50,11 @@ final class ScanMerger {
     private int stepCount;
 
     ScanMerger(Scan scan, List<Arc> partitions) {
-        this.scan = scan;
+        this.isCount = scan.countsDocuments();
+        this.scan = isCount ? scan.withSelection(scan.getSelection().withOutput(Selection.Output.KEYS)) : scan;
         this.order = scan.isDescending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
         for (Arc partition : partitions) {
-            if (partition.extent().overlaps(scan.interval())) {
+            if (partition.extent().overlaps(scan.getDocumentInterval())) {
                 unreadPartitions.add(partition);
             }
         }
@@ -90,12 +99,15 @@ final class ScanMerger {
         if (remainder != null) {
             return remainder;
         }
+        if (scan.index() != null) {
+            return scan;
+        }
         Stripe stripe = partition.extent().stripe();
         Interval interval = scan.interval().intersect(partition.extent().interval());
         double share =
                 (scan.limit() + 1.0) / (stripe == null || partition.extent().encloses(interval) ? 1 : stripe.count());
         int limit = (int) Math.min(scan.limit(), Math.ceil(share + SHARE_DEVIATIONS * Math.sqrt(share)));
-        return new Scan(interval, scan.isDescending(), limit, scan.maxSegmentCount());
+        return scan.withInterval(interval).withLimit(limit);
     }
 
     /** Like {@link #clipScan}, without the positions beyond the end of the result. Requires that it does not {@link #endsBefore} {@code partition}. */
@@ -115,26 +127,65 @@ final class ScanMerger {
         return truncation != null;
     }
 
-    /** If {@code result} is suspended, adds it, asks for the rest of the scan in a later step, and returns true. */
-    boolean tryResumeScan(Arc partition, ScanResult result) {
-        if (result.suspension() == null) {
-            return false;
-        }
-        documents.addAll(result.documents());
-        addRemainder(partition, result.suspension().boundary());
-        return true;
+    boolean isSuspended() {
+        return !suspensions.isEmpty();
     }
 
+    /** Ends a scan that has not started, and that may pass many keys, with an empty result that has more. */
+    void deferIfLong() {
+        boolean mayBeLong = scan.selection() != null || scan.maxSegmentCount() < Limits.MAX_COORDINATE_SEGMENTS;
+        if (mayBeLong && stepCount == 0 && !unreadPartitions.isEmpty()) {
+            truncateAt(getStartPoint(scan));
+        }
+    }
+
+    /** Adds a result with its visible intents, which have up to {@code deleteCount} deletes, and asks for its remainder in a later step. */
+    void addMergedResult(Arc partition, IntentOverlay.Merged merged, int deleteCount) {
+        Scan remainder = merged.remainder();
+        if (remainder == null) {
+            addResult(partition, merged.result());
+            return;
+        }
+        documents.addAll(merged.result().documents());
+        // The remainder can have as many deleted documents, and with a limit of 0 it would pass none of them.
+        addRemainder(
+                partition, remainder.withLimit((int) Math.min(Integer.MAX_VALUE, scan.limit() + 1L + deleteCount)));
+    }
+
+    /** Returns the positions of the deferred puts in the result, which must be complete. */
+    List<Position> listDeferredPositions() {
+        trimDocuments(Long.MAX_VALUE);
+        return documents.stream()
+                .filter(IntentOverlay::isDeferred)
+                .map(StoredDocument::position)
+                .toList();
+    }
+
+    void completeDeferredDocuments(Function<Position, StoredDocument> documentFinder) {
+        documents.replaceAll(document -> IntentOverlay.isDeferred(document)
+                ? documentFinder.apply(document.position()).withVersion(document.version())
+                : document);
+    }
+
+    boolean hasRemainder(Arc partition) {
+        return remainders.containsKey(partition.id());
+    }
+
+    /** With the puts of intents, {@code result} can exceed the limit of its scan. */
     void addResult(Arc partition, ScanResult result) {
         documents.addAll(result.documents());
         Scan part = clipScan(partition);
         ScanResult.Suspension suspension = result.suspension();
-        if (suspension != null) {
+        IndexScope index = part.index();
+        if (suspension != null && index != null && index.stopsAtOtherPartitions()) {
+            // The rest is needed only if the entries that have stopped it were stale.
+            addRemainder(partition, part.continueAfter(suspension.boundary()).withIndex(index.withoutEarlyStop()));
+        } else if (suspension != null) {
             suspensions.put(suspension.boundary(), suspension);
             truncateAt(suspension.boundary());
         } else if (result.hasMore()
                 && part.limit() < scan.limit()
-                && result.documents().size() == part.limit()) {
+                && result.documents().size() >= part.limit()) {
             addRemainder(partition, getLastPosition(result));
         } else if (result.hasMore()) {
             Position end = result.documents().isEmpty()
@@ -167,7 +218,15 @@ final class ScanMerger {
     /** Returns the result, which stops at the first document that starts after {@code maxBytes}. */
     ScanResult createResult(long maxBytes) {
         trimDocuments(maxBytes);
-        return new ScanResult(List.copyOf(documents), truncation != null, suspensions.get(truncation));
+        ScanResult.Suspension suspension = suspensions.get(truncation);
+        if (!isCount) {
+            return new ScanResult(List.copyOf(documents), truncation != null, suspension);
+        } else if (suspension != null) {
+            return new ScanResult(List.of(), true, suspension, documents.size());
+        }
+        Position lastPosition =
+                documents.isEmpty() ? null : documents.get(documents.size() - 1).position();
+        return ScanResult.ofCount(scan, documents.size(), lastPosition, truncation != null);
     }
 
     /** Returns whether the result ends before the scan enters {@code partition}. */
@@ -183,9 +242,12 @@ final class ScanMerger {
     }
 
     private void addRemainder(Arc partition, Position lastPosition) {
-        remainders.put(
-                partition.id(),
-                scan.withInterval(clipScan(partition).interval()).continueAfter(lastPosition));
+        addRemainder(
+                partition, scan.withInterval(clipScan(partition).interval()).continueAfter(lastPosition));
+    }
+
+    private void addRemainder(Arc partition, Scan remainder) {
+        remainders.put(partition.id(), remainder);
         unreadPartitions.add(partition);
         sortUnreadPartitions();
     }
@@ -211,8 +273,8 @@ final class ScanMerger {
 
     private Position getEntryPoint(Arc partition) {
         Scan remainder = remainders.get(partition.id());
-        if (remainder != null) {
-            return getStartPoint(remainder);
+        if (remainder != null || scan.index() != null) {
+            return getStartPoint(clipScan(partition));
         }
         Interval interval = scan.interval().intersect(partition.extent().interval());
         return scan.isDescending() ? interval.end() : interval.start();

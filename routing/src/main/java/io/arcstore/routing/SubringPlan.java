@@ -11,6 +11,7 @@ import io.arcstore.model.RootDepths;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.Selection;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +45,7 @@ final class SubringPlan {
                 ? new byte[] {BEFORE_OWN_DOCUMENT}
                 : CursorCodec.decode(getCursorKind(subring), position, subring.cursor(), 1);
         this.resumePosition = payload.length == 1 ? position : appendSuffix(position, payload);
-        this.ownScan = payload[0] == BEFORE_OWN_DOCUMENT ? Scan.ofDocument(position) : null;
+        this.ownScan = payload[0] == BEFORE_OWN_DOCUMENT ? addSelection(Scan.ofDocument(position)) : null;
         this.descendantScan =
                 selectsDescendants(subring) || (subring.depth() > 0 && !rootDepths.isAboveRoot(coordinate))
                         ? createDescendantScan(coordinate, rootDepths)
@@ -72,17 +73,18 @@ final class SubringPlan {
     SubringResult createResult(Iterator<ScanResult> results) {
         ScanResult own = ownScan == null ? null : results.next();
         ScanResult descendants = descendantScan == null ? null : results.next();
-        if (own != null && own.documents().isEmpty() && own.hasMore()) {
+        if (own != null && own.documents().isEmpty() && own.count() == 0 && own.hasMore()) {
             // The reply had no room for the own document, which must precede any descendant.
-            return new SubringResult(subring.path(), List.of(), encodeCursor(BEFORE_OWN_DOCUMENT, position));
+            return createResult(List.of(), 0, encodeCursor(BEFORE_OWN_DOCUMENT, position));
         }
         List<Document> documents = new ArrayList<>(
                 1 + (descendants == null ? 0 : descendants.documents().size()));
         if (own != null && !own.documents().isEmpty()) {
             documents.add(new Document(own.documents().get(0)));
         }
+        long ownCount = own == null ? 0 : own.count();
         if (descendants == null) {
-            return new SubringResult(subring.path(), documents, null);
+            return createResult(documents, ownCount, null);
         }
         Position last = resumePosition;
 
@@ -93,8 +95,10 @@ final class SubringPlan {
         if (descendants.suspension() != null) {
             last = descendants.suspension().boundary();
         }
-        return new SubringResult(
-                subring.path(), documents, descendants.hasMore() ? encodeCursor(AFTER_OWN_DOCUMENT, last) : null);
+        return createResult(
+                documents,
+                ownCount + descendants.count(),
+                descendants.hasMore() ? encodeCursor(AFTER_OWN_DOCUMENT, last) : null);
     }
 
     private @Nullable Scan createDescendantScan(Coordinate coordinate, RootDepths rootDepths) {
@@ -112,7 +116,15 @@ final class SubringPlan {
             scan = scan.withInterval(
                     scan.continueAfter(resumePosition).interval().intersect(scan.interval()));
         }
-        return scan.interval().isEmpty() ? null : scan;
+        return scan.interval().isEmpty() ? null : addSelection(scan);
+    }
+
+    private Scan addSelection(Scan scan) {
+        return subring.selection().equals(Selection.ALL) ? scan : scan.withSelection(subring.selection());
+    }
+
+    private SubringResult createResult(List<Document> documents, long count, @Nullable String cursor) {
+        return new SubringResult(subring.path(), documents, cursor, subring.countsDocuments() ? count : null);
     }
 
     private String encodeCursor(byte state, Position last) {

@@ -44,7 +44,12 @@ final class TopologyCall extends AnyNodeCall {
         if (!(response instanceof Response.TopologyResult result)) {
             return;
         }
-        if (table.findTopology() == null) {
+        String clusterId = result.delta().clusterId();
+        if (table.expectedClusterId != null && !table.expectedClusterId.equals(clusterId)) {
+            skipPeer(peer + " belongs to cluster " + clusterId + ", not " + table.expectedClusterId);
+            return;
+        }
+        if (table.findTopology() == null && table.expectedClusterId == null) {
             dispatcher.finish(this);
             long timeoutNanos = Math.min(OTHER_SEEDS_TIMEOUT_NANOS, (deadlineNanos - dispatcher.getNanos()) / 2);
             new SeedComparison(dispatcher, table, peer, Topology.create(result.delta()), onSuccess, onFailure)

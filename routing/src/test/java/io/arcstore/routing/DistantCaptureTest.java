@@ -38,7 +38,8 @@ class DistantCaptureTest {
             if (sent.request() instanceof BackupRequest.CaptureInterval delegated) {
                 assertThat(delegated.interval()).isEqualTo(Interval.ALL);
                 Response result = new Response.CaptureResult(arcs.stream()
-                        .map(arc -> new Response.CaptureResult.Snapshot(arc, 1, DELEGATED_VERSION, "n1"))
+                        .map(arc ->
+                                new Response.CaptureResult.Snapshot(arc, 1, DELEGATED_VERSION, "n1", List.of(), false))
                         .toList());
                 fixture.schedule(
                         TimeUnit.MILLISECONDS.toNanos(roundTripMillis), () -> fixture.sendResponse(sent, result));

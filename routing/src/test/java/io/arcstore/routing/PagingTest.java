@@ -146,7 +146,7 @@ class PagingTest {
                         () -> fixture.sendResponse(
                                 request,
                                 new Response.ReadResult(
-                                        1, 1, List.of("n1"), results, new PartitionStep.State(1, "n1"))));
+                                        1, 1, List.of("n1"), results, new PartitionStep.State(1, "n1", null))));
             } else if (step.arcId() == 3) {
                 fixture.schedule(
                         0,

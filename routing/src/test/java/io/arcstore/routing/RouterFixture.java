@@ -105,7 +105,8 @@ final class RouterFixture extends ManualScheduler {
     }
 
     RouterFixture(RequestClass requestClass) {
-        router = new Router(this, new SplittableRandom(1), this::recordRequest, List.of("n1:1"), requestClass);
+        router = new Router(
+                this, new SplittableRandom(1), this::recordRequest, List.of("n1:1"), requestClass, new SeenPositions());
         OWNERS.forEach(node -> router.callNode(node, new Request.GetTopology(0), TIMEOUT_NANOS, response -> {}));
         advanceMillis(1000);
     }

@@ -127,7 +127,8 @@ class ScanMergerTest {
                     .toList();
             LargeRead read = new LargeRead(documents, new ArrayList<>(), new ArrayList<>());
 
-            new ReadAttempt(read, ReadAttempt.SEQUENTIAL_BYTES, read).start(scans, createPartitions(), false);
+            new ReadAttempt(read, createPartitions(), new RecentPrimaries(), ReadAttempt.SEQUENTIAL_BYTES, read)
+                    .start(scans, false);
 
             assertThat(describeResults(read.results()))
                     .as("seed %d", seed)
@@ -152,7 +153,7 @@ class ScanMergerTest {
         List<Scan> scans = List.of(new Scan(Interval.ofDescendants(ORDERS), isDescending, limit, 32));
         LargeRead read = new LargeRead(documents, new ArrayList<>(), new ArrayList<>());
 
-        new ReadAttempt(read, ReadAttempt.SEQUENTIAL_BYTES, read).start(scans, stripes, false);
+        new ReadAttempt(read, stripes, new RecentPrimaries(), ReadAttempt.SEQUENTIAL_BYTES, read).start(scans, false);
 
         assertThat(describeResults(read.results()))
                 .isEqualTo(describeResults(runScans(scans, documents, ScanLimit.FULL_REPLY)));
@@ -180,7 +181,7 @@ class ScanMergerTest {
         }
 
         @Override
-        public void readVersion(Arc partition, Consumer<Response> callback) {
+        public void readVersion(Arc partition, List<PutReference> puts, Consumer<Response> callback) {
             scanPartition(partition, List.of(), ScanLimit.FULL_REPLY, callback);
         }
 

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
+import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.routing.RouterFixture.Completion;
 import io.arcstore.routing.RouterFixture.Sent;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +23,21 @@ class WriteOutcomeTest {
     private static final Operation DELETE = Operation.delete("users/1/billing");
 
     private final RouterFixture fixture = new RouterFixture();
+
+    @Test
+    void overloadedControllerDoesNotRefuseARequestWhoseEarlierAttemptIsUnanswered() {
+        List<Response> responses = new ArrayList<>();
+        fixture.router.callController(new ControllerRequest.Resume(1), RouterFixture.TIMEOUT_NANOS, responses::add);
+        fixture.sendResponse(
+                fixture.takeRequest("n1"), Response.ErrorResponse.of(ErrorCode.OUTCOME_UNKNOWN, "not confirmed"));
+        fixture.requestListener = request -> fixture.defer(
+                () -> fixture.sendResponse(request, Response.ErrorResponse.of(ErrorCode.OVERLOADED, "overloaded")));
+        List.copyOf(fixture.sent).forEach(fixture.requestListener);
+
+        fixture.advanceMillis(RouterFixture.TIMEOUT_MILLIS + 100);
+
+        assertThat(responses).singleElement().hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+    }
 
     @Test
     void writeFollowsTheLeaderHintAndLaterWritesRememberIt() {
@@ -41,7 +58,7 @@ class WriteOutcomeTest {
     @Test
     void newTopologyDropsAHintToAFormerOwner() {
         Arc moved = Arc.createInitial(1, RouterFixture.ARC.extent(), List.of("n1", "n2", "n4"));
-        RouteTable table = new RouteTable(List.of());
+        RouteTable table = new RouteTable(List.of(), new SeenPositions());
         table.adoptTopology(RouterFixture.createTopology(2, moved));
         table.getRoute(moved).setLeader("n3");
 
@@ -185,9 +202,9 @@ class WriteOutcomeTest {
 
         fixture.sendResponse(retry, new Response.ErrorResponse(ErrorCode.SPANS_ARCS, "", false, 1, 0, "n2", List.of()));
         Request.Write crossArc = fixture.takeRequest("n2").asWrite();
-        assertThat(crossArc.isCrossArc()).isTrue();
+        assertThat(crossArc.canSpanArcs()).isTrue();
         assertThat(crossArc.isRetry()).isFalse();
-        assertThat(crossArc.arcId()).isEqualTo(1);
+        assertThat(crossArc.getDeciderPosition()).isEqualTo(retry.asWrite().getDeciderPosition());
     }
 
     @Test

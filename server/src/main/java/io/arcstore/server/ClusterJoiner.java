@@ -22,6 +22,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +46,11 @@ final class ClusterJoiner implements AutoCloseable {
 
     private volatile boolean isClosed;
     private int attemptCount;
+
+    /** It outlives an attempt, because it remembers which addresses of a seed's name have failed. */
+    private @Nullable ArcstoreClient joinClient;
+
+    private List<String> joinSeeds = List.of();
 
     /** {@code peerAddresses} extend the seeds of an empty node, which may all have left the cluster. */
     ClusterJoiner(NodeConfiguration configuration, NodeLoop loop, Supplier<List<String>> peerAddresses) {
@@ -74,6 +80,8 @@ final class ClusterJoiner implements AutoCloseable {
                 }
             } catch (InterruptedException | RuntimeException failure) {
                 loop.reportFailure(failure);
+            } finally {
+                closeJoinClient();
             }
         });
     }
@@ -84,7 +92,11 @@ final class ClusterJoiner implements AutoCloseable {
         if (topology.getCluster().removedNodeIds().contains(self.id())) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,
-                    "node " + self.id() + " was removed from the cluster; use a new id and an empty data directory");
+                    "node " + self.id()
+                            + " was removed from the cluster; a new node needs another id and another data directory"
+                            + RemovalAdvice.findWarning(configuration.dataDirectory())
+                                    .map(warning -> ". " + warning)
+                                    .orElse(""));
         }
         Member member = topology.findMember(self.id());
         if (member != null && !member.address().equals(self.address())) {
@@ -174,14 +186,15 @@ final class ClusterJoiner implements AutoCloseable {
             return false;
         }
         String seed = seeds.get(attemptCount++ % seeds.size());
-        try (ArcstoreClient client = openClient(seeds)) {
+        ArcstoreClient client = getJoinClient(seeds);
+        try {
             // One call per attempt suffices while the nodes of a new cluster wait for each other.
             if (client.callNode(seed, new Request.GetTopology(Long.MAX_VALUE), CALL_TIMEOUT)
                             instanceof Response.ErrorResponse error
                     && error.code() != ErrorCode.UNAUTHENTICATED) {
                 throw new ArcstoreException(error.code(), error.message());
             }
-            Topology topology = fetchTopologyAsMember(client);
+            Topology topology = fetchSecrets(client, seed, fetchTopologyAsMember(client));
             loop.execute(() -> {
                 if (node.getTopology() == null) {
                     node.adoptTopology(topology.getDeltaSince(0));
@@ -209,6 +222,7 @@ final class ClusterJoiner implements AutoCloseable {
     /** The client compares the seeds, one of which may belong to another cluster. */
     private Topology fetchTopologyAsMember(ArcstoreClient client) {
         Topology topology = client.fetchTopology();
+        topology.getCluster().getVersion().checkJoin();
         checkIdentity(topology);
         if (topology.findMember(self.id()) != null) {
             return topology;
@@ -217,6 +231,34 @@ final class ClusterJoiner implements AutoCloseable {
                 new ControllerRequest.ChangeMembers(new ControllerRequest.AddNodes(null, List.of(self)), false);
         client.callController(request, CALL_TIMEOUT).requireType(ControllerResponse.Committed.class);
         return toTopology(client.callController(new ControllerRequest.ConfirmTopology(0), CALL_TIMEOUT));
+    }
+
+    /** The topology of a client lacks the secrets of the archive. Returns one with them that is at least as new. */
+    private static Topology fetchSecrets(ArcstoreClient client, String seed, Topology known) {
+        if (known.getCluster().getChangeConsumers().archive() == null) {
+            return known;
+        }
+        Response response = client.callNode(seed, Request.GetTopology.FOR_NODE, CALL_TIMEOUT);
+        if (!HistoryProber.continuesHistory(response, known)) {
+            throw new ArcstoreException(ErrorCode.UNAVAILABLE, "the seed lacks epoch " + known.getEpoch());
+        }
+        return toTopology(response);
+    }
+
+    /** Each attempt chooses the cluster anew. */
+    private ArcstoreClient getJoinClient(List<String> seeds) {
+        if (joinClient == null || !seeds.equals(joinSeeds) || joinClient.findTopology() != null) {
+            closeJoinClient();
+            joinClient = openClient(seeds);
+            joinSeeds = seeds;
+        }
+        return joinClient;
+    }
+
+    private void closeJoinClient() {
+        if (joinClient != null) {
+            joinClient.close();
+        }
     }
 
     private List<String> listOtherAddresses(Stream<String> addresses) {

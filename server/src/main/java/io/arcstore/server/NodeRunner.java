@@ -6,7 +6,6 @@ import io.arcstore.storage.common.CorruptDataException;
 import io.arcstore.storage.common.ReopenRequiredException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -99,10 +98,10 @@ public final class NodeRunner {
                 throw failure;
             }
             LOGGER.error(
-                    "Superseded history: {}. This node ran on a fork that began on old disks. Its stores, with the writes that only the fork acknowledged, were moved to {}, and it rejoins empty.",
+                    "Superseded history: {}. Its stores, with the writes that the valid history lacks, were moved to {}, and it rejoins empty.",
                     superseded.getMessage(),
                     directory.quarantine());
-            configuration = configuration.withSeeds(List.of(superseded.getValidAddress()));
+            configuration = configuration.withSeeds(superseded.getValidAddresses());
             runServer(directory);
         }
     }

@@ -4,6 +4,7 @@ import io.arcstore.client.options.PrivateFiles;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Topology;
 import io.arcstore.node.Node;
+import io.arcstore.node.lifecycle.DurableReplica;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.NodeOptions;
 import io.arcstore.node.port.NodePorts;
@@ -11,9 +12,12 @@ import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.RestoreRequest;
+import io.arcstore.server.archive.ArchiveService;
 import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.net.NodeLoop;
 import io.arcstore.server.net.NodeNetwork;
+import io.arcstore.server.restore.RestoreService;
 import io.arcstore.storage.DataDirectory;
 import io.arcstore.storage.SavedDirectory;
 import io.arcstore.storage.common.ReopenRequiredException;
@@ -27,8 +31,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +48,9 @@ final class NodeServer implements AutoCloseable {
     private final ClusterJoiner joiner;
     private final HistoryProber historyProber;
     private final SharedMemoryFile restartMemory;
+    private final RestoreService restores;
     private @Nullable Node node;
+    private @Nullable ArchiveService archives;
     private List<Path> quarantines = List.of();
 
     NodeServer(NodeConfiguration configuration) {
@@ -53,6 +59,10 @@ final class NodeServer implements AutoCloseable {
         restartMemory =
                 new SharedMemoryFile(Path.of("/dev/shm"), configuration.member().id());
         joiner = new ClusterJoiner(configuration, loop, network::getAnnouncedAddresses);
+        restores = new RestoreService(
+                configuration,
+                (byteCount, task) -> loop.execute(
+                        () -> getNode().getArchiveSource().getPacer().submitTask(byteCount, task)));
         historyProber = new HistoryProber(configuration, loop, network);
     }
 
@@ -89,7 +99,11 @@ final class NodeServer implements AutoCloseable {
 
     /** Hands over the leaderships, which ends {@link #awaitTermination}. Any thread may call it. */
     void requestStop() {
-        loop.execute(() -> getNode().prepareToStop(() -> termination.complete(true)));
+        loop.execute(() -> getNode().prepareToStop(() -> {
+            // A later message could raise a term that is never synced, and the next start would count as a reboot.
+            loop.stopTasks();
+            termination.complete(true);
+        }));
     }
 
     /** Returns after {@link #requestStop}, or throws the failure of the node as a {@link CompletionException}. */
@@ -107,9 +121,15 @@ final class NodeServer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        restores.close();
         joiner.close();
         historyProber.close();
+        network.closeHttp();
         loop.close();
+        network.closeAuditLog();
+        if (archives != null) {
+            archives.close();
+        }
         restartMemory.close();
     }
 
@@ -124,16 +144,24 @@ final class NodeServer implements AutoCloseable {
     private Node recoverNode(NodePorts ports) {
         node = new Node(configuration.member().id(), NodeOptions.createDefault(configuration.heapBytes()), ports);
         network.attachNode(node);
-        node.start(this::validateStart);
+        node.start(stored -> {
+            validateStart(stored);
+            if (stored.getCluster().members().size() > 1) {
+                network.assumeRecentRelay();
+            }
+        });
         node.addTopologyListener(() -> loop.defer(this::stopIfRemoved));
 
         historyProber.start(node);
+        archives = new ArchiveService(node, loop);
+        archives.start();
         return node;
     }
 
     /** A start that would replace a watermark waits for the seeds, because nothing distinguishes a block-level snapshot from its original. */
     private void validateStart(Topology stored) {
         joiner.checkIdentity(stored);
+        FullStopUpgrade.checkMembers(configuration, stored);
         if (restartMemory.hasWatermark(stored.getClusterId())) {
             joiner.checkSeeds(stored);
         }
@@ -145,25 +173,25 @@ final class NodeServer implements AutoCloseable {
                 && topology.getCluster()
                         .removedNodeIds()
                         .contains(configuration.member().id())) {
-            logRemoval();
-            requestStop();
+            if (getNode().getReplicas().listDurableReplicas().stream().anyMatch(DurableReplica::hasUnsavedSlices)) {
+                LOGGER.error(
+                        "This node was removed, but keeps running until it has saved the writes after a gap in its log.");
+                loop.schedule(TimeUnit.SECONDS.toNanos(10), this::stopIfRemoved);
+            } else {
+                logRemoval();
+                requestStop();
+            }
         }
     }
 
     private void logRemoval() {
         Path dataDirectory = configuration.dataDirectory();
-        List<Path> recoveryDirectories = Stream.concat(
-                        Stream.of(SavedDirectory.resolvePath(dataDirectory)), quarantines.stream())
-                .filter(Files::exists)
-                .toList();
-        if (recoveryDirectories.isEmpty()) {
-            LOGGER.info(
-                    "This node was removed from the cluster and stops. Delete {} to free its space.", dataDirectory);
-        } else {
-            LOGGER.warn(
-                    "This node was removed from the cluster and stops. Keep {}, which can hold the only copy of documents. See docs/damage.md.",
-                    recoveryDirectories);
-        }
+        RemovalAdvice.findWarning(dataDirectory)
+                .ifPresentOrElse(
+                        warning -> LOGGER.warn("This node was removed from the cluster and stops. {}", warning),
+                        () -> LOGGER.info(
+                                "This node was removed from the cluster and stops. Delete {} to free its space.",
+                                dataDirectory));
     }
 
     private Node getNode() {
@@ -182,10 +210,19 @@ final class NodeServer implements AutoCloseable {
                     (int) quarantines.stream().filter(Files::exists).count();
             getNode()
                     .onRequest(
-                            request, response -> responder.accept(ProcessCounters.appendTo(response, quarantineCount)));
+                            request,
+                            response -> responder.accept(ProcessCounters.appendTo(
+                                    response,
+                                    quarantineCount,
+                                    configuration.dataDirectory(),
+                                    network.collectTelemetry()
+                                            .withArchiveLag(archives == null ? null : archives.findLag()))));
         } else if (request instanceof CredentialRequest query) {
             responder.accept(
                     configuration.credentials().answerRequest(query, getNode().getTopology()));
+        } else if (request instanceof RestoreRequest restore) {
+            var _ = restores.answerRequest(restore, getNode().getTopology())
+                    .thenAccept(response -> loop.execute(() -> responder.accept(response)));
         } else if (isCreationOverQuarantine(request)) {
             responder.accept(Response.ErrorResponse.of(
                     ErrorCode.INVALID_REQUEST,

@@ -4,13 +4,9 @@ import static io.arcstore.server.TestNode.TIMEOUT;
 import static io.arcstore.server.TestNode.TOKEN;
 import static io.arcstore.server.TestNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.AccessToken;
-import io.arcstore.model.ArcstoreException;
-import io.arcstore.model.ClusterState;
-import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.History;
@@ -18,19 +14,20 @@ import io.arcstore.model.Member;
 import io.arcstore.model.Role;
 import io.arcstore.model.TokenText;
 import io.arcstore.model.Topology;
-import io.arcstore.model.TopologyDelta;
-import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.protocol.ArcPosition;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.SignedHistory;
+import io.arcstore.protocol.SignedPosition;
 import io.arcstore.server.security.ClientAuthorizer;
 import io.arcstore.server.security.NodeCredentials;
 import io.arcstore.storage.log.SharedMemoryFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,32 +111,56 @@ class HistoryReportTest {
         assertThat(reporter.callNode("n1", altered, TIMEOUT)).hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
     }
 
-    /** The honest report of a client of release 0.3.0 has the same bytes. */
     @Test
-    @ExpectedFailure("Expecting code to raise a throwable")
-    void inventedEpochIsRefusedBeforeTheFinalization() {
-        String token = createToken("b");
-        Topology current = nodes.getNode(members.getFirst()).getClient().fetchTopology();
-        ClusterState cluster = new ClusterState(
-                current.getEpoch(),
-                current.getSettings(),
-                members,
-                List.of(),
-                List.of(),
-                false,
-                current.getCluster().tokens(),
-                new ClusterVersion(5, 5),
-                List.of(),
-                List.of(),
-                List.of());
-        Topology topology = Topology.create(
-                new TopologyDelta(clusterId, 0, current.getEpoch(), cluster, List.copyOf(current.getPlacements())));
-        ClientAuthorizer authorizer =
-                new ClientAuthorizer(token, new NodeCredentials(List.of(TOKEN), null), () -> topology);
+    void onlyASignedPositionIsAcceptedFromAClient() {
+        ArcstoreClient writer = nodes.connectClient(members, createToken("c"));
+        History history = writer.fetchTopology().getHistory();
+        SignedPosition invented = new SignedPosition(
+                new ArcPosition(1, 0, 0, 1, 1_000_000), history.epoch(), history.getRecoveryId(), "");
+        SignedPosition signed = signPosition(writer, invented.withSignature("unsigned"));
+        SignedPosition otherArc = new SignedPosition(
+                new ArcPosition(2, 0, 0, 1, 1_000_000), history.epoch(), history.getRecoveryId(), signed.signature());
 
-        assertThatExceptionOfType(ArcstoreException.class)
-                .isThrownBy(() ->
-                        authorizer.checkRequest(new Request.ReportHistory(clusterId, new History(1000, List.of()))));
+        for (Request report : List.of(
+                new Request.ReportPosition(invented, /* isVerified= */ false),
+                new Request.ReportPosition(otherArc, /* isVerified= */ false),
+                new Request.ReportPosition(signed, /* isVerified= */ true))) {
+            assertThat(writer.callNode("n1", report, TIMEOUT)).hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+        }
+        writer.put("users/1", new byte[] {'1'});
+        assertThat(describeEvidence()).isEmpty();
+
+        TestNode.waitUntil(() -> {
+            writer.callNode("n1", new Request.ReportPosition(signed, /* isVerified= */ false), TIMEOUT)
+                    .requireType(Response.Done.class);
+            return !describeEvidence().isEmpty();
+        });
+        assertThat(describeEvidence()).containsExactly("arc 1 lacks a write that it has acknowledged to a client");
+    }
+
+    /** The threads of a client share their positions, and can start on two clusters that have the same root token. */
+    @Test
+    void positionOfAnotherClusterIsRefusedAlsoWithTheRootToken() {
+        ArcstoreClient administrator = nodes.connectClient(members, TOKEN);
+        Topology topology = administrator.fetchTopology();
+        SignedPosition foreign = new SignedPosition(
+                new ArcPosition(1, 0, 0, 1, 1_000_000),
+                topology.getEpoch(),
+                topology.getHistory().getRecoveryId(),
+                "0".repeat(64));
+
+        assertThat(administrator.callNode("n1", new Request.ReportPosition(foreign, /* isVerified= */ false), TIMEOUT))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+
+        administrator.put("users/1", new byte[] {'1'});
+        assertThat(describeEvidence()).isEmpty();
+    }
+
+    private static SignedPosition signPosition(ArcstoreClient client, SignedPosition position) {
+        Response result = new ClientAuthorizer(TOKEN, new NodeCredentials(List.of(TOKEN), null), client::findTopology)
+                .filterResponse(new Response.WriteResult(1, 1, 1).withPosition(position));
+        return Objects.requireNonNull(
+                result.requireType(Response.WriteResult.class).position());
     }
 
     private String createToken(String hexDigit, Coordinate... prefixes) {

@@ -11,7 +11,6 @@ import io.arcstore.client.Addresses;
 import io.arcstore.model.Arc;
 import io.arcstore.model.History;
 import io.arcstore.model.Member;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -21,8 +20,6 @@ import io.arcstore.server.security.NodeCredentials;
 import io.arcstore.storage.log.SharedMemoryFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,7 +45,6 @@ class LostForkReportTest {
     Path directory;
 
     @Test
-    @ExpectedFailure("staleness evidence of the valid node")
     void clientOfTheForkDoesNotStopTheValidNode() throws Exception {
         List<Member> members = TestNodes.createMembers(3);
         Member removed = members.get(0);
@@ -177,11 +173,8 @@ class LostForkReportTest {
         }
     }
 
-    private ServerSocket startProxy(Member member, String listenAddress) throws IOException {
-        ServerSocket proxy = new ServerSocket();
-        proxy.bind(Addresses.resolveAddress(member.address()));
-        Thread.ofVirtual().start(() -> acceptConnections(proxy, listenAddress));
-        return proxy;
+    private TestProxy startProxy(Member member, String listenAddress) throws IOException {
+        return new TestProxy(member.address(), listenAddress, bytes -> dropFilter.test(bytes));
     }
 
     private TestNode startNode(Member member, String listenAddress, Member seed) {
@@ -206,42 +199,5 @@ class LostForkReportTest {
                         .getPlacement(Arc.CONTROLLER_ID)
                         .getInvolvedNodes())
                 .containsExactly(remaining.id());
-    }
-
-    private void acceptConnections(ServerSocket proxy, String backendAddress) {
-        while (!proxy.isClosed()) {
-            try {
-                Socket client = proxy.accept();
-                Thread.ofVirtual().start(() -> forwardConnection(client, backendAddress));
-            } catch (IOException _) {
-                // The test has closed the proxy.
-            }
-        }
-    }
-
-    private void forwardConnection(Socket client, String backendAddress) {
-        try (client;
-                Socket backend = new Socket()) {
-            backend.connect(Addresses.resolveAddress(backendAddress));
-            Thread.ofVirtual().start(() -> forwardBytes(backend, client));
-            forwardBytes(client, backend);
-        } catch (IOException _) {
-            // The backend does not listen yet, so the client reconnects.
-        }
-    }
-
-    private void forwardBytes(Socket source, Socket destination) {
-        byte[] buffer = new byte[1 << 16];
-        try (source;
-                destination) {
-            destination.setTcpNoDelay(true);
-            for (int count = source.getInputStream().read(buffer);
-                    count > 0 && !dropFilter.test(new String(buffer, 0, count, ISO_8859_1));
-                    count = source.getInputStream().read(buffer)) {
-                destination.getOutputStream().write(buffer, 0, count);
-            }
-        } catch (IOException _) {
-            // The other direction has closed both sockets.
-        }
     }
 }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.client.Addresses;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Member;
 import io.arcstore.model.planner.InitialPlacement;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.storage.DataDirectory;
 import io.arcstore.storage.common.DurableFiles;
 import io.arcstore.storage.log.SharedMemoryFile;
 import java.io.IOException;
@@ -22,6 +25,7 @@ import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -191,6 +195,26 @@ class NodeRunnerTest {
                             "\narcstore_resident_bytes ");
         } finally {
             node.stopNode();
+        }
+    }
+
+    /** A message after the last sync could raise a term, whose loss makes the next start count as a reboot. */
+    @Test
+    void nodeHandlesNoInputBetweenItsFinalCheckpointAndItsExit() throws IOException {
+        try (DataDirectory dataDirectory = DataDirectory.open(directory, member.id());
+                NodeServer server =
+                        new NodeServer(TestNode.createConfiguration(member, directory, List.of(), TestNode.TOKEN));
+                ArcstoreClient client =
+                        ArcstoreClient.open(ClientOptions.of(List.of(member.address()), TestNode.TOKEN))) {
+            server.start(dataDirectory);
+            TestNode.waitUntil(() -> client.callNode(member.address(), new Request.GetNodeStatus(), TestNode.TIMEOUT)
+                    instanceof Response.NodeStatus);
+
+            server.requestStop();
+            server.awaitTermination();
+
+            assertThat(client.callNode(member.address(), new Request.GetNodeStatus(), Duration.ofSeconds(1)))
+                    .isInstanceOf(Response.ErrorResponse.class);
         }
     }
 

@@ -8,9 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
+import io.arcstore.model.Role;
+import io.arcstore.model.TokenText;
 import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -140,6 +145,26 @@ class ReusedAddressTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clientThatNamesItsClusterIgnoresTheLastNodeOfAReplacedOne(boolean usesIssuedToken) throws Exception {
+        List<Member> seeds = replaceClusterExceptFirstNode().subList(0, 3);
+        String clusterId = nodes.getClusterId("second");
+        ClientOptions options = usesIssuedToken
+                ? ClientOptions.of(TestNodes.listAddresses(seeds), createToken(seeds.get(1), clusterId))
+                : ClientOptions.of(TestNodes.listAddresses(seeds), TOKEN).withClusterId(clusterId);
+        nodes.stopNode(seeds.get(1));
+        nodes.stopNode(seeds.get(2));
+
+        assertThatThrownBy(() -> ArcstoreClient.connect(options))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+
+        nodes.startNode("second", seeds.get(1), List.of(), TOKEN);
+        try (ArcstoreClient client = ArcstoreClient.connect(options.withReadTimeout(TIMEOUT))) {
+            assertThat(client.fetchTopology().getClusterId()).isEqualTo(clusterId);
+        }
+    }
+
     @Test
     void lastNodeOfAReplacedClusterIsRefusedAtItsStart() throws Exception {
         List<Member> seeds = replaceClusterExceptFirstNode().subList(0, 3);
@@ -183,6 +208,17 @@ class ReusedAddressTest {
         nodes.createCluster("second", members.subList(1, 4), TOKEN);
         nodes.startNode("first", members.getFirst(), List.of(), TOKEN).sendRequest(new Request.DescribeNode());
         return members;
+    }
+
+    /** The token names epoch 1, which the replaced cluster has reached too. */
+    private String createToken(Member member, String clusterId) {
+        String secret = TokenText.bindToCluster("a".repeat(64), clusterId);
+        AccessToken token = new AccessToken("reader", TokenText.computeDigest(secret), Role.READ, List.of(), false);
+        nodes.getNode(member)
+                .getClient()
+                .callController(new ControllerRequest.CreateToken(token), TIMEOUT)
+                .requireType(ControllerResponse.Committed.class);
+        return TokenText.formatToken(1, secret);
     }
 
     private static void awaitVoters(ArcstoreClient client) {

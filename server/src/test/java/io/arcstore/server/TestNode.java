@@ -55,13 +55,18 @@ public final class TestNode {
     }
 
     static NodeRunner createRunner(Member member, Path dataDirectory, List<String> seeds, String rootToken) {
-        return new NodeRunner(new NodeConfiguration(
+        return new NodeRunner(createConfiguration(member, dataDirectory, seeds, rootToken));
+    }
+
+    static NodeConfiguration createConfiguration(
+            Member member, Path dataDirectory, List<String> seeds, String rootToken) {
+        return new NodeConfiguration(
                 member,
                 Addresses.resolveAddress(member.address()),
                 dataDirectory,
                 seeds,
                 new NodeCredentials(List.of(rootToken), null),
-                256 << 20));
+                256 << 20);
     }
 
     public static String findFreeAddress() throws IOException {

@@ -200,7 +200,11 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Returns the results of {@link #quarantine} that nobody has removed. */
     public List<Path> listQuarantines() throws IOException {
-        return DurableFiles.listFiles(path, QUARANTINE_PREFIX + "*");
+        return listQuarantines(path);
+    }
+
+    public static List<Path> listQuarantines(Path dataDirectory) throws IOException {
+        return DurableFiles.listFiles(dataDirectory, QUARANTINE_PREFIX + "*");
     }
 
     /** Closes the stores and releases the lock. */

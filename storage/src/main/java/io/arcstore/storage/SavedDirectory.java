@@ -3,6 +3,7 @@ package io.arcstore.storage;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.SavedFile;
 import io.arcstore.model.json.JsonLineWriter;
+import io.arcstore.model.json.JsonWriter;
 import io.arcstore.storage.api.SavedFiles;
 import io.arcstore.storage.common.DurableFiles;
 import java.io.BufferedOutputStream;
@@ -23,14 +24,14 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import tools.jackson.core.exc.JacksonIOException;
 
-/** The subdirectory {@code saved} of a data directory. Only an operator deletes its permanent files. */
+/** The subdirectory {@code saved} of a data directory. Only an operator deletes its complete permanent files. */
 public final class SavedDirectory implements SavedFiles {
     private static final String SUFFIX = ".jsonl";
 
     private final Path directory;
     private final Path pendingDirectory;
 
-    /** Deletes the files that an earlier process has left incomplete. */
+    /** Deletes the files that release 0.3.1 has left incomplete. */
     public SavedDirectory(Path dataDirectory) throws IOException {
         this.directory = resolvePath(dataDirectory);
         this.pendingDirectory = directory.resolve("pending");
@@ -43,24 +44,14 @@ public final class SavedDirectory implements SavedFiles {
         return dataDirectory.resolve("saved");
     }
 
-    @Override
-    public synchronized void appendLines(String name, boolean isPending, List<Line> lines) throws IOException {
-        appendToFile(isPending ? pendingDirectory : directory, name + SUFFIX, lines);
+    /** Returns the number of files in {@code dataDirectory} whose names end in {@link #FORK_SUFFIX}. It opens none of them. */
+    public static int countForkFiles(Path dataDirectory) throws IOException {
+        return listPaths(resolvePath(dataDirectory), FORK_SUFFIX + SUFFIX).size();
     }
 
     @Override
-    public void writePendingFile(String name, LineSource source) throws IOException {
-        String temporaryName = name + DurableFiles.TEMPORARY_SUFFIX;
-        Path temporaryFile = pendingDirectory.resolve(temporaryName);
-        try {
-            source.emitLines(lines -> appendToFile(pendingDirectory, temporaryName, lines));
-            if (Files.exists(temporaryFile)) {
-                Files.move(temporaryFile, pendingDirectory.resolve(name + SUFFIX));
-                DurableFiles.syncPath(pendingDirectory);
-            }
-        } finally {
-            Files.deleteIfExists(temporaryFile);
-        }
+    public synchronized void appendLines(String name, boolean isPending, List<Line> lines) throws IOException {
+        appendToFile(isPending ? pendingDirectory : directory, name + SUFFIX, lines);
     }
 
     private void appendToFile(Path parent, String fileName, List<Line> lines) throws IOException {
@@ -74,11 +65,9 @@ public final class SavedDirectory implements SavedFiles {
             long initialSize = channel.size();
             try {
                 OutputStream stream = new BufferedOutputStream(Channels.newOutputStream(channel));
-                lines.forEach(line -> JsonLineWriter.writeLine(
-                        stream,
-                        PositionCodec.decodePath(line.position()),
-                        line.field(),
-                        line.json().clone()));
+                for (Line line : lines) {
+                    writeLine(stream, line);
+                }
                 stream.flush();
                 channel.force(true);
             } catch (IOException | UncheckedIOException | JacksonIOException failure) {
@@ -91,11 +80,6 @@ public final class SavedDirectory implements SavedFiles {
     }
 
     @Override
-    public boolean hasFile(String name) {
-        return Files.exists(pendingDirectory.resolve(name + SUFFIX)) || Files.exists(directory.resolve(name + SUFFIX));
-    }
-
-    @Override
     public synchronized void keepPendingFiles(UnaryOperator<String> renamer) throws IOException {
         for (Path file : listPaths(pendingDirectory, SUFFIX)) {
             Files.move(file, directory.resolve(renamer.apply(getName(file)) + SUFFIX));
@@ -104,8 +88,8 @@ public final class SavedDirectory implements SavedFiles {
     }
 
     @Override
-    public synchronized void deletePendingFiles(Predicate<String> nameFilter) throws IOException {
-        for (Path file : listPaths(pendingDirectory, SUFFIX)) {
+    public synchronized void deleteFiles(boolean isPending, Predicate<String> nameFilter) throws IOException {
+        for (Path file : listPaths(isPending ? pendingDirectory : directory, SUFFIX)) {
             if (nameFilter.test(getName(file))) {
                 Files.delete(file);
             }
@@ -122,6 +106,31 @@ public final class SavedDirectory implements SavedFiles {
             }
         }
         return files;
+    }
+
+    /** The member "saved" also makes {@code import} refuse the line, in every release. */
+    private static void writeLine(OutputStream stream, Line line) throws IOException {
+        Origin origin = line.origin();
+        JsonWriter.writeObject(
+                stream,
+                writer -> writer.addString("coordinate", PositionCodec.decodePath(line.position()))
+                        .addExpiryTime(line.expiresAt())
+                        .addDocument(
+                                line.field(),
+                                JsonLineWriter.replaceLineBreaks(line.json().clone()))
+                        .addObject("saved", fields -> {
+                            fields.addLong("arc", origin.arcId());
+                            if (origin.index() != 0) {
+                                fields.addLong("term", origin.term()).addLong("index", origin.index());
+                            }
+                            if (origin.transactionNumber() != 0) {
+                                fields.addLong("transaction", origin.transactionNumber());
+                            }
+                            if (origin.version() != 0) {
+                                fields.addString("version", Long.toString(origin.version()));
+                            }
+                        }));
+        stream.write('\n');
     }
 
     private static String getName(Path file) {

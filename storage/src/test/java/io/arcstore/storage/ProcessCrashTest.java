@@ -26,18 +26,7 @@ class ProcessCrashTest {
     void acknowledgedRecordsSurviveAndTheLockIsReleased(@TempDir Path path) throws Exception {
         for (int killAfterCount : new int[] {230, 49, 401}) {
             long acknowledgedCount = 0;
-            Process process = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java")
-                                    .toString(),
-                            "--enable-native-access=ALL-UNNAMED",
-                            // A killed process does not delete the native library that it extracted.
-                            "-Djava.io.tmpdir=" + path,
-                            "-cp",
-                            System.getProperty("java.class.path"),
-                            WriterProcess.class.getName(),
-                            path.resolve("data").toString())
-                    .redirectErrorStream(true)
-                    .start();
+            Process process = TestProcesses.startJava(WriterProcess.class, path);
             try (BufferedReader output = process.inputReader()) {
                 for (int index = 0; index < killAfterCount; index++) {
                     acknowledgedCount = Long.parseLong(output.readLine());

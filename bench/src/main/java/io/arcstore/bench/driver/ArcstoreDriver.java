@@ -1,5 +1,7 @@
 package io.arcstore.bench.driver;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.arcstore.bench.workload.Dataset;
 import io.arcstore.bench.workload.Keys;
 import io.arcstore.bench.workload.Root;
@@ -18,11 +20,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
-/** Arcstore through Java clients, of which each request takes a random one. Closing the driver closes them. */
-public final class ArcstoreDriver implements Driver {
+/** Arcstore through Java clients, of which each request takes a random one. Closing the driver leaves them open. */
+public final class ArcstoreDriver implements TransactionDriver {
     private static final String CPU_COUNTER = "cpu_nanos";
     private static final String ELECTION_COUNTER = "leaderships_gained";
+    private static final String STOCK_FIELD = "/count";
     private static final Subring ORDERS = Subring.of("orders").withDescendingOrder();
     private static final List<Subring> PAGE = List.of(
             Subring.ofDocument(Keys.toPath(Keys.PROFILE)),
@@ -78,7 +82,7 @@ public final class ArcstoreDriver implements Driver {
 
     @Override
     public String getName() {
-        return gateway == null ? "arcstore" : "arcstore-gateway";
+        return gateway == null ? "arcstore" : "arcstore-http";
     }
 
     @Override
@@ -128,6 +132,40 @@ public final class ArcstoreDriver implements Driver {
     }
 
     @Override
+    public CompletableFuture<?> setStock(Root seller, long count) {
+        return selectClient().putAsync(toCoordinate(seller, Keys.STOCK), ("{\"count\":" + count + "}").getBytes(UTF_8));
+    }
+
+    @Override
+    public CompletableFuture<Long> readStock(Root seller) {
+        return selectClient()
+                .getAsync(toCoordinate(seller, Keys.STOCK))
+                .thenApply(stock -> stock.map(document -> JsonMapper.shared()
+                                .readTree(document.getJson())
+                                .at(STOCK_FIELD)
+                                .longValue(0))
+                        .orElse(0L));
+    }
+
+    @Override
+    public CompletableFuture<Long> executeCheckout(Checkout checkout) {
+        List<Operation> operations = new ArrayList<>(4);
+        operations.add(createPut(checkout.shopper(), checkout.shopperOrder())
+                .ifAbsent()
+                .withIdempotencyKey(Long.toString(checkout.shopperOrder().key())));
+        operations.add(createPut(checkout.seller(), checkout.sellerOrder()).ifAbsent());
+        int stockIndex = operations.size();
+        operations.add(Operation.increment(toCoordinate(checkout.seller(), Keys.STOCK), STOCK_FIELD, -1)
+                .withMin(0));
+        if (checkout.deletesCart()) {
+            operations.add(Operation.delete(toCoordinate(checkout.shopper(), Keys.CART)));
+        }
+        return selectClient()
+                .executeTransactionAsync(operations)
+                .thenApply(result -> result.getCounterValue(stockIndex).longValueExact());
+    }
+
+    @Override
     public boolean isRefusal(Throwable failure) {
         return failure instanceof ArcstoreException refusal && refusal.getCode() != ErrorCode.OUTCOME_UNKNOWN;
     }
@@ -144,7 +182,6 @@ public final class ArcstoreDriver implements Driver {
 
     @Override
     public void close() {
-        clients.forEach(ArcstoreClient::close);
         if (gateway != null) {
             gateway.close();
         }

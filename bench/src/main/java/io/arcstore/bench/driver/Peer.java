@@ -3,6 +3,9 @@ package io.arcstore.bench.driver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -30,8 +33,13 @@ public record Peer(int formatVersion, String system, String password, List<Integ
         return peer;
     }
 
+    public Connection connectToPostgresql() throws SQLException {
+        return DriverManager.getConnection(
+                "jdbc:postgresql://" + HOST + ":" + ports.getFirst() + "/postgres", "bench", password);
+    }
+
     /** Returns the CPU time of each running replica process and of its descendants, by pid. */
-    Map<String, Long> getCpuNanos() {
+    public Map<String, Long> getCpuNanos() {
         return ProcessCpu.getCpuNanos(pids.stream()
                 .flatMap(pid -> ProcessHandle.of(pid).stream())
                 .flatMap(process -> Stream.concat(Stream.of(process), process.descendants())));

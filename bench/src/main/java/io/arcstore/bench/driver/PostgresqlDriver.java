@@ -6,7 +6,6 @@ import io.arcstore.bench.workload.Dataset;
 import io.arcstore.bench.workload.Keys;
 import io.arcstore.bench.workload.Root;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -167,8 +166,7 @@ public final class PostgresqlDriver implements Driver {
     private Connection getConnection() throws SQLException {
         Connection connection = connections.get(Thread.currentThread());
         if (connection == null || connection.isClosed()) {
-            String url = "jdbc:postgresql://" + Peer.HOST + ":" + peer.ports().getFirst() + "/postgres";
-            connection = DriverManager.getConnection(url, "bench", peer.password());
+            connection = peer.connectToPostgresql();
             connections.put(Thread.currentThread(), connection);
         }
         return connection;

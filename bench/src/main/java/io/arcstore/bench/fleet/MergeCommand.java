@@ -1,12 +1,8 @@
 package io.arcstore.bench.fleet;
 
 import io.arcstore.bench.fleet.WindowLog.Category;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -15,12 +11,9 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
-import tools.jackson.core.JacksonException;
 
 /** {@code arcstore bench merge}. */
 @Command(
@@ -32,14 +25,8 @@ public final class MergeCommand implements Callable<Integer> {
     @SuppressWarnings("NullAway.Init")
     private CommandSpec spec;
 
-    @Parameters(arity = "1..*", paramLabel = "FILE", description = "The window logs.")
-    private List<Path> files = new ArrayList<>();
-
-    @Option(names = "--from", paramLabel = "TIME", description = "Omit windows that start earlier. ISO 8601, in UTC.")
-    private Instant startTime = Instant.MIN;
-
-    @Option(names = "--until", paramLabel = "TIME", description = "Omit windows that start at this time or later.")
-    private Instant endTime = Instant.MAX;
+    @Mixin
+    private JsonLogs logs = new JsonLogs();
 
     @Override
     public Integer call() {
@@ -66,17 +53,12 @@ public final class MergeCommand implements Callable<Integer> {
     }
 
     private List<WindowEntry> readEntries() {
-        List<WindowEntry> entries = new ArrayList<>();
-        for (Path file : files) {
-            try {
-                Files.readAllLines(file).forEach(line -> entries.add(WindowEntry.parseJson(line)));
-            } catch (IOException | JacksonException failure) {
-                throw new ParameterException(spec.commandLine(), file + " is not a readable window log: " + failure);
-            }
-        }
-        entries.removeIf(entry -> entry.startEpochSeconds() < startTime.getEpochSecond()
-                || entry.startEpochSeconds() >= endTime.getEpochSecond());
-        return entries;
+        return logs
+                .readEntries(WindowEntry.class, entry -> Instant.ofEpochSecond(entry.startEpochSeconds()), "window log")
+                .values()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
     }
 
     private static <K> Map<K, List<WindowEntry>> groupEntries(List<WindowEntry> entries, Function<WindowEntry, K> key) {

@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** {@code arcstore bench watch}. docs/fleet.md explains the columns. */
+/** {@code arcstore bench watch}. docs/internals/fleet.md explains the columns. */
 @Command(
         name = "watch",
         mixinStandardHelpOptions = true,

@@ -1,4 +1,4 @@
-/** Measurements that span several load generators or all nodes of a cluster; see docs/fleet.md. */
+/** Measurements that span several load generators or all nodes of a cluster; see docs/internals/fleet.md. */
 @NullMarked
 package io.arcstore.bench.fleet;
 

@@ -16,4 +16,13 @@ interface Api extends DocumentWriter {
 
     /** Reads every page of a subtree, and returns the number of documents. */
     long readSubtree(String coordinate) throws IOException;
+
+    /** Returns the number of documents that a multi-get has found. */
+    long getDocuments(List<String> coordinates) throws IOException;
+
+    /** Counts the children of {@code coordinate} that match {@link ReadScenarios#IS_OPEN}. */
+    long countOpenOrders(String coordinate) throws IOException;
+
+    /** Reads every page of a scan, and returns the number of documents. */
+    long scanDocuments(String pattern) throws IOException;
 }

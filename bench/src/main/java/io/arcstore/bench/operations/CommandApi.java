@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Runs one {@code arcstore} process per call, so each time includes the start of a JVM. */
 record CommandApi(Path clusterDirectory) implements JsonApi {
@@ -42,6 +43,25 @@ record CommandApi(Path clusterDirectory) implements JsonApi {
     public long readSubtree(String coordinate) throws IOException {
         return JsonApi.summarizePages(runCommand(NO_INPUT, "read", "--json", "--all", coordinate))
                 .documentCount();
+    }
+
+    @Override
+    public long getDocuments(List<String> coordinates) throws IOException {
+        String[] arguments =
+                Stream.concat(Stream.of("get-many"), coordinates.stream()).toArray(String[]::new);
+        return JsonApi.summarizePages(runCommand(NO_INPUT, arguments)).documentCount();
+    }
+
+    @Override
+    public long countOpenOrders(String coordinate) throws IOException {
+        return JsonApi.summarizePages(
+                        runCommand(NO_INPUT, "read", "--json", "--count", "--where", ReadScenarios.IS_OPEN, coordinate))
+                .documentCount();
+    }
+
+    @Override
+    public long scanDocuments(String pattern) throws IOException {
+        return JsonApi.summarizePages(runCommand(NO_INPUT, "scan", pattern)).documentCount();
     }
 
     void importRecords(byte[] records) throws IOException {

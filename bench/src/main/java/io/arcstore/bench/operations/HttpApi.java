@@ -11,8 +11,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Calls the gateway, on one persistent connection. */
 record HttpApi(ClusterFile cluster, HttpClient http) implements JsonApi {
@@ -48,22 +48,39 @@ record HttpApi(ClusterFile cluster, HttpClient http) implements JsonApi {
 
     @Override
     public long readSubtree(String coordinate) throws IOException {
-        long documentCount = 0;
-        String cursor = null;
-        do {
-            PageSummary page = JsonApi.summarizePages(fetchPage(coordinate, cursor));
-            documentCount += page.documentCount();
-            cursor = page.cursor();
-        } while (cursor != null);
-        return documentCount;
+        return followCursors("/v1/read", writer -> writer.addString("coordinate", coordinate));
     }
 
-    private byte[] fetchPage(String coordinate, @Nullable String cursor) throws IOException {
-        return sendRequest(
-                "POST",
+    @Override
+    public long getDocuments(List<String> coordinates) throws IOException {
+        byte[] body = JsonWriter.toBytes(writer -> writer.addStrings("coordinates", coordinates));
+        return JsonApi.summarizePages(sendRequest("POST", "/v1/get", body)).documentCount();
+    }
+
+    @Override
+    public long countOpenOrders(String coordinate) throws IOException {
+        return followCursors(
                 "/v1/read",
-                JsonWriter.toBytes(
-                        writer -> writer.addString("coordinate", coordinate).addString("cursor", cursor)));
+                writer -> writer.addString("coordinate", coordinate)
+                        .addString("select", "count")
+                        .addDocument("where", ReadScenarios.IS_OPEN.getBytes(UTF_8)));
+    }
+
+    @Override
+    public long scanDocuments(String pattern) throws IOException {
+        return followCursors("/v1/scan", writer -> writer.addString("pattern", pattern));
+    }
+
+    private long followCursors(String path, Consumer<JsonWriter> fields) throws IOException {
+        PageSummary page = new PageSummary(0, null);
+        long documentCount = 0;
+        do {
+            String cursor = page.cursor();
+            page = JsonApi.summarizePages(sendRequest(
+                    "POST", path, JsonWriter.toBytes(fields.andThen(writer -> writer.addString("cursor", cursor)))));
+            documentCount += page.documentCount();
+        } while (page.cursor() != null);
+        return documentCount;
     }
 
     private byte[] sendRequest(String method, String path, byte[] body) throws IOException {

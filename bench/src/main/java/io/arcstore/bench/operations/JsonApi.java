@@ -9,7 +9,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** What HTTP and the command line share: the JSON of a record and of a page. */
 interface JsonApi extends Api {
-    /** The total number of documents in consecutive pages, and the cursor of the last page. */
+    /** The total number of returned or counted documents in consecutive pages, and the cursor of the last page. */
     record PageSummary(long documentCount, @Nullable String cursor) {}
 
     static PageSummary summarizePages(byte[] pages) {
@@ -20,6 +20,8 @@ interface JsonApi extends Api {
                 if ("document".equals(parser.currentName())) {
                     documentCount++;
                     parser.skipChildren();
+                } else if ("count".equals(parser.currentName())) {
+                    documentCount += parser.getLongValue();
                 } else if ("cursor".equals(parser.currentName())) {
                     cursor = parser.getValueAsString();
                 }

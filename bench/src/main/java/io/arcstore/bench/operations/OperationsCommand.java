@@ -27,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         description =
-                "Times single operations through the Java client, HTTP and the command line of a local cluster. Leaves about 500 MB of documents in it.")
+                "Times single operations through the Java client, HTTP and the command line of a local cluster. Leaves about 1.2 GB of documents in it.")
 public final class OperationsCommand implements Callable<Integer> {
     private static final int MIN_REPETITIONS = 3;
 

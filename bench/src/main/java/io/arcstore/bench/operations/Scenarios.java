@@ -41,6 +41,7 @@ record Scenarios(JavaApi java, CommandApi command, String prefix) {
             scenarios.put("import " + count, () -> createTransfer(count, true));
             scenarios.put("export " + count, () -> createTransfer(count, false));
         }
+        new ReadScenarios(java, command, prefix).addScenarios(scenarios);
         return scenarios;
     }
 
@@ -149,7 +150,7 @@ record Scenarios(JavaApi java, CommandApi command, String prefix) {
         }
     }
 
-    private static void requireCount(long actual, long expected) throws IOException {
+    static void requireCount(long actual, long expected) throws IOException {
         if (actual != expected) {
             throw new IOException("wrong answer: the result has the size " + actual + "; expected " + expected);
         }

@@ -10,6 +10,9 @@ public final class Keys {
     public static final long MAX_ORDER = BILLING - 1;
     public static final long CART = 0;
 
+    /** Only a seller has it, and only in the mix of transactions. */
+    public static final long STOCK = Long.MIN_VALUE;
+
     public static final int PAGE_ORDER_COUNT = 10;
     public static final int PAGE_DOCUMENT_COUNT = PAGE_ORDER_COUNT + 2;
 
@@ -22,6 +25,9 @@ public final class Keys {
         }
         if (key == BILLING) {
             return "billing";
+        }
+        if (key == STOCK) {
+            return "stock";
         }
         return key == CART ? "cart" : "orders/" + key;
     }

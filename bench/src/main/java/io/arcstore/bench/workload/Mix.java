@@ -3,6 +3,8 @@ package io.arcstore.bench.workload;
 /** The ratio of page reads to writes. A rate counts page reads, or writes in the mix that has no reads. */
 public enum Mix {
     MARKETPLACE(1, 35.0 / 180),
+    /** Like the marketplace, but each order is a transaction of a shopper and a seller. */
+    TRANSACTIONS(1, 35.0 / 180),
     READ_ONLY(1, 0),
     WRITE_ONLY(0, 1);
 

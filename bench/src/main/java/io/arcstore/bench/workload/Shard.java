@@ -22,4 +22,17 @@ public record Shard(int index, int count) {
     public boolean contains(Root root) {
         return root.index() % count == index;
     }
+
+    /**
+     * Returns a root of this shard whose index is near that of {@code root}, among {@code rootCount} of its kind. That is the top seller only
+     * if {@code root} is.
+     */
+    public Root findNearestRoot(Root root, int rootCount) {
+        if (contains(root)) {
+            return root;
+        }
+        int nearestIndex = root.index() - root.index() % count + index;
+        Root nearest = new Root(root.isSeller(), nearestIndex < rootCount ? nearestIndex : nearestIndex - count);
+        return nearest.equals(Root.TOP_SELLER) ? new Root(true, count) : nearest;
+    }
 }

@@ -20,6 +20,8 @@ public final class Traffic {
     private static final int SHOPPERS_PER_BUSY_SHOPPER = 1000;
 
     private final Dataset dataset;
+    private final boolean hasTransactions;
+    private final boolean isTopSellerOnly;
     private final double readShare;
     private final double topSellerShare;
     private final double meanIntervalNanos;
@@ -28,19 +30,55 @@ public final class Traffic {
     private double offsetNanos;
 
     public Traffic(Dataset dataset, Mix mix, double topSellerShare, double rate, SplittableRandom random) {
+        this(
+                dataset,
+                mix,
+                /* isTopSellerOnly= */ false,
+                mix.getReadShare(),
+                topSellerShare,
+                rate,
+                mix.getOperationsPerSecond(rate),
+                random);
+    }
+
+    private Traffic(
+            Dataset dataset,
+            Mix mix,
+            boolean isTopSellerOnly,
+            double readShare,
+            double topSellerShare,
+            double rate,
+            double operationsPerSecond,
+            SplittableRandom random) {
         this.dataset = dataset;
-        this.readShare = mix.getReadShare();
+        this.hasTransactions = mix == Mix.TRANSACTIONS;
+        this.isTopSellerOnly = isTopSellerOnly;
+        this.readShare = readShare;
         this.topSellerShare = topSellerShare;
-        this.meanIntervalNanos = 1e9 / mix.getOperationsPerSecond(rate);
+        this.meanIntervalNanos = 1e9 / operationsPerSecond;
         this.random = random;
         this.sessionShoppers = new int[(int) Math.ceil(rate)];
         Arrays.setAll(sessionShoppers, _ -> drawShopperIndex());
     }
 
+    /** Returns the orders and pages that the top seller has in a marketplace of any size, if it gets {@code ordersPerSecond} there. */
+    public static Traffic ofTopSeller(Dataset dataset, Mix mix, double ordersPerSecond, SplittableRandom random) {
+        double pagesPerOrder = SELLER_PAGE_SHARE * mix.getReadShare() / (1 - mix.getReadShare());
+        return new Traffic(
+                dataset,
+                mix,
+                /* isTopSellerOnly= */ true,
+                pagesPerOrder / (1 + pagesPerOrder),
+                1,
+                ordersPerSecond,
+                ordersPerSecond * (1 + pagesPerOrder),
+                random);
+    }
+
     public Request nextRequest() {
         offsetNanos += random.nextExponential() * meanIntervalNanos;
         if (drawBoolean(readShare)) {
-            if (drawBoolean(SELLER_PAGE_SHARE)) {
+            if (isTopSellerOnly || drawBoolean(SELLER_PAGE_SHARE)) {
                 return createRequest(Action.READ_PAGE, drawBoolean(topSellerShare) ? Root.TOP_SELLER : drawSeller());
             }
             return createRequest(Action.READ_PAGE, drawSessionShopper());
@@ -60,7 +98,9 @@ public final class Traffic {
     }
 
     private Request createRequest(Action action, Root root) {
-        return new Request((long) offsetNanos, action, root);
+        boolean mayPlaceOrder = hasTransactions && (action == Action.PLACE_ORDER || action == Action.UPDATE_CART);
+        Root counterpart = !mayPlaceOrder ? null : root.isSeller() ? drawSessionShopper() : drawSeller();
+        return new Request((long) offsetNanos, action, root, counterpart);
     }
 
     private boolean drawBoolean(double probability) {

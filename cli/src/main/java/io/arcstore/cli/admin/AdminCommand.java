@@ -26,7 +26,7 @@ abstract class AdminCommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        clientOptions = cluster.toClientOptions();
+        clientOptions = cluster.toCommandOptions();
         try (ArcstoreClient client = ArcstoreClient.connect(clientOptions)) {
             return runCommand(client);
         }

@@ -35,6 +35,13 @@ final class BacklogProgress {
                 formatTimeRemaining());
     }
 
+    /** Returns the line for a backlog of which only a lower bound is known, which says nothing about the progress. */
+    String formatLowerBound(long backlogRecords) {
+        samples.clear();
+        return String.format(
+                Locale.ROOT, "[%s]   ?%%  records left: unknown, at least %,d", "?".repeat(BAR_WIDTH), backlogRecords);
+    }
+
     private String formatTimeRemaining() {
         Sample first = samples.getFirst();
         Sample last = samples.getLast();

@@ -1,17 +1,15 @@
 package io.arcstore.cli.admin;
 
 import io.arcstore.client.ClusterStatus;
-import io.arcstore.client.NodeReport;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.protocol.DiskSpace;
-import io.arcstore.server.gateway.json.StatusSummary;
+import io.arcstore.model.Topology;
+import io.arcstore.protocol.Backlog;
+import io.arcstore.server.health.NodeFaults;
 import java.io.Console;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,11 +21,6 @@ final class BacklogWait {
 
     /** Without a faulty node, a wait tolerates this many stall timeouts. */
     private static final int UNEXPLAINED_STALL_RATIO = 10;
-
-    /** The share of its capacity above which a node may lack room for another replica. */
-    private static final double NEARLY_FULL_SHARE = 0.85;
-
-    private static final int MAX_NAMED_FAULTS = 3;
 
     @Option(
             names = "--timeout",
@@ -52,6 +45,38 @@ final class BacklogWait {
         return timeoutSeconds == null ? Deadline.NONE : Deadline.afterSeconds(timeoutSeconds);
     }
 
+    /** Returns the first topology with {@code minCount} staying members. Without {@code --timeout}, it fails like a wait without a faulty node. */
+    Topology waitForMembers(Supplier<Topology> topologySource, int minCount, Deadline deadline)
+            throws InterruptedException {
+        if (minCount < 1) {
+            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, "--nodes is " + minCount + "; expected at least 1");
+        }
+        long previousCount = 0;
+        long lastJoinNanos = System.nanoTime();
+        while (true) {
+            Topology topology = topologySource.get();
+            long memberCount = topology.getCluster().members().stream()
+                    .filter(member -> !member.isLeaving())
+                    .count();
+            if (memberCount >= minCount) {
+                return topology;
+            }
+            String progress = memberCount + " of " + minCount + " nodes have joined";
+            if (memberCount != previousCount) {
+                previousCount = memberCount;
+                lastJoinNanos = System.nanoTime();
+                System.err.println(progress);
+            }
+            if (timeoutSeconds == null
+                    ? System.nanoTime() - lastJoinNanos >= stallTimeout.toNanos() * UNEXPLAINED_STALL_RATIO
+                    : deadline.isExpired()) {
+                throw new ArcstoreException(
+                        ErrorCode.UNAVAILABLE, "only " + progress + "; check the logs and the --seeds of the others");
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
     /** Returns the first status of {@code minEpoch} or later that has no backlog. */
     @SuppressWarnings("SystemConsoleNull") // It returns null again since JDK 25.
     ClusterStatus waitForEmptyBacklog(Supplier<ClusterStatus> statusSource, long minEpoch, Deadline deadline)
@@ -65,7 +90,8 @@ final class BacklogWait {
         for (long pollCount = 0; ; pollCount++) {
             ClusterStatus status = statusSource.get();
             long elapsedNanos = System.nanoTime() - startNanos;
-            long backlogRecords = Math.max(status.getBacklogRecords(), status.getEpoch() < minEpoch ? 1 : 0);
+            Backlog backlog = status.getBacklog();
+            long backlogRecords = Math.max(backlog.getTotalRecords(), status.getEpoch() < minEpoch ? 1 : 0);
             if (backlogRecords < previousRecords) {
                 lastProgressNanos = elapsedNanos;
             }
@@ -76,8 +102,10 @@ final class BacklogWait {
                     ? elapsedNanos - lastProgressNanos >= maxStall.toNanos()
                     : deadline.isExpired();
             boolean isLast = backlogRecords == 0 || isTimedOut;
-            String line =
-                    progress.addSample(elapsedNanos, backlogRecords) + (faults.isEmpty() ? "" : " (" + faults + ")");
+            String line = (backlog.isExact() || backlogRecords == 0
+                            ? progress.addSample(elapsedNanos, backlogRecords)
+                            : progress.formatLowerBound(backlogRecords))
+                    + (faults.isEmpty() ? "" : " (" + faults + ")");
             if (isTerminal) {
                 System.err.print("\r" + line + "\u001b[K" + (isLast ? "\n" : ""));
             } else if (isLast || pollCount % POLLS_PER_LOG_LINE == 0) {
@@ -89,7 +117,8 @@ final class BacklogWait {
             if (isTimedOut) {
                 throw new ArcstoreException(
                         ErrorCode.UNAVAILABLE,
-                        "the migration backlog is still " + backlogRecords + " records after "
+                        "the migration backlog is still " + (backlog.isExact() ? "" : "at least ") + backlogRecords
+                                + " records after "
                                 + Duration.ofNanos(elapsedNanos).toSeconds()
                                 + " s" + (faults.isEmpty() ? "" : ", and " + faults)
                                 + "; the migration continues when it can, and 'arcstore cluster wait' follows it");
@@ -98,29 +127,11 @@ final class BacklogWait {
         }
     }
 
-    private static boolean isNearCapacity(NodeReport node) {
-        DiskSpace space = node.status() == null ? null : node.status().diskSpace();
-        return space != null && node.getUsage().byteCount() > NEARLY_FULL_SHARE * (double) space.capacityBytes();
-    }
-
     /** Names the members that cannot receive or send replicas. */
     private static String describeFaults(ClusterStatus status) {
-        List<String> faults = new ArrayList<>();
-        for (NodeReport node : status.nodes()) {
-            String name = node.member().id() + " in zone " + node.member().zone();
-            if (node.status() == null) {
-                faults.add(name + " is unreachable");
-            } else if (node.status().isDiskStalled()) {
-                faults.add(name + " has a stalled disk");
-            } else if (StatusSummary.isDiskFull(node)) {
-                faults.add(name + " has a full disk");
-            } else if (StatusSummary.countDamagedReplicas(node) > 0) {
-                faults.add(name + " has damaged replicas");
-            } else if (isNearCapacity(node)) {
-                faults.add(name + " has a nearly full disk");
-            }
-        }
-        return faults.stream().limit(MAX_NAMED_FAULTS).collect(Collectors.joining(", "))
-                + (faults.size() > MAX_NAMED_FAULTS ? ", among " + faults.size() + " faulty nodes" : "");
+        return NodeFaults.joinFaults(status.nodes().stream()
+                .map(NodeFaults::describeFault)
+                .filter(Objects::nonNull)
+                .toList());
     }
 }

@@ -13,7 +13,7 @@ import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
-import io.arcstore.server.gateway.json.StatusSummary;
+import io.arcstore.server.health.StatusSummary;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +42,9 @@ final class ClusterScrub {
     private static final Duration LIVENESS_INTERVAL = Duration.ofSeconds(5);
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration ROUND_DELAY = Duration.ofMillis(250);
+
+    private static final long MAX_SMALL_ARC_BYTES = 1 << 20;
+    private static final int MAX_CONCURRENT_COMPARISONS = 8;
 
     private final ArcstoreClient client;
     private final Set<Long> equalArcIds = ConcurrentHashMap.newKeySet();
@@ -215,13 +219,21 @@ final class ClusterScrub {
         }
     }
 
+    /** A node limits the rate of each comparison, so only small arcs, which mostly wait for round trips, are compared concurrently. */
     private void compareLedArcs(ClusterStatus status, String nodeId) {
-        selectNode(status, nodeId).stream()
+        Map<Boolean, List<Long>> arcIdsByIsSmall = selectNode(status, nodeId).stream()
                 .flatMap(node -> node.getReplicas().stream())
                 .filter(replica -> nodeId.equals(replica.leader()))
-                .map(replica -> replica.arc().id())
-                .filter(arcId -> !equalArcIds.contains(arcId))
-                .forEach(arcId -> compareReplicas(nodeId, arcId));
+                .filter(replica -> !equalArcIds.contains(replica.arc().id()))
+                .collect(Collectors.partitioningBy(
+                        replica -> replica.usage().byteCount() <= MAX_SMALL_ARC_BYTES,
+                        Collectors.mapping(replica -> replica.arc().id(), Collectors.toList())));
+        arcIdsByIsSmall.forEach((isSmall, arcIds) -> arcIds.stream()
+                .gather(Gatherers.mapConcurrent(isSmall ? MAX_CONCURRENT_COMPARISONS : 1, arcId -> {
+                    compareReplicas(nodeId, arcId);
+                    return arcId;
+                }))
+                .forEach(_ -> {}));
     }
 
     private void compareReplicas(String leaderId, long arcId) {

@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.function.LongFunction;
 
 /** Calls to the controller whose refusals end the command. */
-final class ControllerCalls {
+public final class ControllerCalls {
     /** Covers a failover of the controller, and a dry run that waits for the first reports to the new leader. */
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
@@ -21,7 +21,7 @@ final class ControllerCalls {
     private ControllerCalls() {}
 
     /** Returns the response as {@code responseType}, or throws {@link ArcstoreException} for a refusal. */
-    static <T extends Response> T call(ArcstoreClient client, ControllerRequest request, Class<T> responseType) {
+    public static <T extends Response> T call(ArcstoreClient client, ControllerRequest request, Class<T> responseType) {
         return call(client, request, responseType, Deadline.NONE);
     }
 
@@ -32,7 +32,7 @@ final class ControllerCalls {
     }
 
     /** Sends a request that relies on the latest epoch, and a new one if another change commits in between. */
-    static <T extends Response> T callAtLatestEpoch(
+    public static <T extends Response> T callAtLatestEpoch(
             ArcstoreClient client, LongFunction<ControllerRequest> createRequest, Class<T> responseType) {
         return callAtLatestEpoch(client, createRequest, responseType, Deadline.NONE);
     }
@@ -44,24 +44,27 @@ final class ControllerCalls {
             Deadline deadline) {
         long deadlineNanos = System.nanoTime()
                 + deadline.clampRemaining(MIN_TIMEOUT, TIMEOUT).toNanos();
+        Topology topology = fetchLatestTopology(client, deadline);
         while (true) {
-            try {
-                return call(
-                        client,
-                        createRequest.apply(
-                                fetchLatestTopology(client, deadline).getEpoch()),
-                        responseType,
-                        deadline);
-            } catch (ArcstoreException failure) {
-                if (failure.getCode() != ErrorCode.CONDITION_FAILED || System.nanoTime() - deadlineNanos >= 0) {
-                    throw failure;
-                }
+            long requestEpoch = topology.getEpoch();
+            Response response = client.callController(
+                    createRequest.apply(requestEpoch), deadline.clampRemaining(MIN_TIMEOUT, TIMEOUT));
+            if (!(response instanceof Response.ErrorResponse error)
+                    || error.code() != ErrorCode.CONDITION_FAILED
+                    || error.isFinal()
+                    || System.nanoTime() - deadlineNanos >= 0) {
+                return response.requireType(responseType);
+            }
+            topology = fetchLatestTopology(client, deadline);
+            if (topology.getCluster().updatedEpoch() <= requestEpoch) {
+                // A controller of release 0.3.1 does not mark its refusal of a finalization as final.
+                return response.requireType(responseType);
             }
         }
     }
 
     /** Returns a topology that includes every epoch committed before this call. */
-    static Topology fetchLatestTopology(ArcstoreClient client) {
+    public static Topology fetchLatestTopology(ArcstoreClient client) {
         return fetchLatestTopology(client, Deadline.NONE);
     }
 

@@ -1,5 +1,6 @@
 package io.arcstore.cli.admin;
 
+import io.arcstore.cli.cluster.TargetRelease;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.Release;
 import io.arcstore.protocol.ControllerRequest;
@@ -15,9 +16,11 @@ import picocli.CommandLine.ExitCode;
 public final class FinalizeUpgradeCommand extends AdminCommand {
     @Override
     int runCommand(ArcstoreClient client) {
-        Release release = Release.CURRENT;
-        long epoch = ControllerCalls.call(
-                        client, new ControllerRequest.FinalizeUpgrade(release), ControllerResponse.Committed.class)
+        Release release = TargetRelease.get();
+        long epoch = ControllerCalls.callAtLatestEpoch(
+                        client,
+                        latestEpoch -> new ControllerRequest.FinalizeUpgrade(release, latestEpoch),
+                        ControllerResponse.Committed.class)
                 .epoch();
         output.printResult(
                 json -> json.addLong("epoch", epoch).addString("version", release.version()),

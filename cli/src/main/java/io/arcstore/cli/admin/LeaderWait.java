@@ -5,7 +5,7 @@ import io.arcstore.client.NodeReport;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.server.gateway.json.StatusSummary;
+import io.arcstore.server.health.StatusSummary;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -69,8 +69,9 @@ final class LeaderWait {
         for (NodeReport node : status.nodes()) {
             Long byteCount = node.getCounters().get("migrated_bytes_in");
             if (byteCount != null && ownerIds.contains(node.member().id())) {
-                Long previousCount = receivedBytesByNodeId.put(node.member().id(), byteCount);
-                hasReceived |= previousCount != null && byteCount > previousCount;
+                long totalCount = byteCount + node.getCounters().getOrDefault("migrated_bytes_reused", 0L);
+                Long previousCount = receivedBytesByNodeId.put(node.member().id(), totalCount);
+                hasReceived |= previousCount != null && totalCount > previousCount;
             }
         }
         return hasReceived;

@@ -5,6 +5,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,13 +27,20 @@ final class NodeSelection {
             nodeIds.forEach(topology::getMember);
             return nodeIds;
         }
-        List<String> selected = topology.getCluster().members().stream()
-                .filter(member -> selectsAll || member.zone().equals(zone))
+        return selectsAll
+                ? topology.getCluster().members().stream().map(Member::id).toList()
+                : listZoneNodeIds(topology, Objects.requireNonNull(zone));
+    }
+
+    /** Returns at least one member id, or throws {@link ArcstoreException}. */
+    static List<String> listZoneNodeIds(Topology topology, String zoneName) {
+        List<String> zoneNodeIds = topology.getCluster().members().stream()
+                .filter(member -> member.zone().equals(zoneName))
                 .map(Member::id)
                 .toList();
-        if (selected.isEmpty()) {
-            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, "unknown zone " + zone);
+        if (zoneNodeIds.isEmpty()) {
+            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, "unknown zone " + zoneName);
         }
-        return selected;
+        return zoneNodeIds;
     }
 }

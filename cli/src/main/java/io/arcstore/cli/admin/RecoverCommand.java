@@ -9,18 +9,21 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.History;
 import io.arcstore.model.HistoryConflicts;
 import io.arcstore.model.Placement;
-import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import io.arcstore.server.gateway.json.StatusSummary;
+import io.arcstore.server.health.StatusSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,7 +35,8 @@ import picocli.CommandLine.Option;
         description = {
             "Let arcs that wait for lost nodes continue from the surviving disks.",
             "It also overrides the evidence, shown by 'status', that these disks are old copies.",
-            "Writes that only the lost nodes held are lost. Use it only for nodes that will never return."
+            "Writes that only the lost nodes held are lost. Use it only for nodes that will never return.",
+            "One that returns nevertheless quarantines its stores, and rejoins empty."
         })
 public final class RecoverCommand extends AdminCommand {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -48,24 +52,25 @@ public final class RecoverCommand extends AdminCommand {
                     "The ids of the nodes whose disks are gone, or the addresses of silent seeds. 'status' names both.")
     private List<String> lostNodes = List.of();
 
+    @Option(names = "--lost-zone", paramLabel = "ZONE", description = "Adds every node of a zone to --lost.")
+    private List<String> lostZones = List.of();
+
     @Option(
             names = "--accept-log-loss",
             description = "Continue without the entries that a majority of an arc's owners has lost to damaged logs."
                     + " An arc of which no owner has any copy starts empty.")
     private boolean acceptsLogLoss;
 
-    @Option(
-            names = "--finalize-upgrade",
-            description = "Also finalize a pending upgrade, without which the command is refused. It cannot be undone,"
-                    + " and unreachable nodes can then return only on this release.")
-    private boolean finalizesUpgrade;
-
     @Override
     int runCommand(ArcstoreClient client) throws InterruptedException {
         ClusterStatus status = client.getStatus();
         requireNoLaterHistory(client, status);
-        List<String> lostNodeIds = lostNodes.stream()
-                .filter(node -> status.topology().findMember(node) != null || !node.contains(":"))
+        List<String> lostNodeIds = Stream.concat(
+                        lostNodes.stream()
+                                .filter(node -> status.topology().findMember(node) != null || !node.contains(":")),
+                        lostZones.stream()
+                                .flatMap(zone -> NodeSelection.listZoneNodeIds(status.topology(), zone).stream()))
+                .distinct()
                 .toList();
         lostNodeIds.forEach(status.topology()::getMember);
         if (lostNodeIds.isEmpty()
@@ -90,9 +95,9 @@ public final class RecoverCommand extends AdminCommand {
         List<Long> recreatedArcIds = StatusSummary.findArcsWithoutReplica(status, lostNodeIds).stream()
                 .filter(arcId -> arcId != Arc.CONTROLLER_ID)
                 .toList();
-        requireFinalization(status);
+
         waitForLatestEpoch(client, status);
-        Request.DeclareNodesLost override = new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss, finalizesUpgrade);
+        Request.DeclareNodesLost override = new Request.DeclareNodesLost(lostNodeIds, acceptsLogLoss);
         sendOverride(client, reachableNodeIds, override);
         new LeaderWait(RECOVERY_TIMEOUT, lostNodeIds, acceptsLogLoss).waitForLeaders(client::getStatus);
         if (override.overridesEvidence()) {
@@ -105,16 +110,31 @@ public final class RecoverCommand extends AdminCommand {
                         .addObjects("recreated_arcs", recreatedArcIds, arcId -> json.addLong("id", arcId))
                         .addLong("recovered_arc_count", leaderlessCount),
                 () -> "Recovered " + leaderlessCount + " arcs."
-                        + (lostNodeIds.isEmpty()
-                                ? ""
-                                : " Next, run 'arcstore node remove " + String.join(" ", lostNodeIds)
-                                        + "' to rebuild their replicas.")
+                        + (lostNodeIds.isEmpty() ? "" : " " + describeNextStep(client, status.topology(), lostNodeIds))
                         + (recreatedArcIds.isEmpty()
                                 ? ""
                                 : "\nThese arcs had no replica, and start empty or from retained documents: "
                                         + recreatedArcIds)
                         + saved.formatLines());
         return 0;
+    }
+
+    /** A removal needs enough remaining nodes and zones, which only the controller can judge. A replacement for each node always suffices. */
+    private static String describeNextStep(ArcstoreClient client, Topology topology, List<String> lostNodeIds) {
+        String removal = "run 'arcstore node remove " + String.join(" ", lostNodeIds) + "' to rebuild their replicas.";
+        ControllerRequest dryRun = new ControllerRequest.ChangeMembers(
+                new ControllerRequest.RemoveNodes(lostNodeIds), /* isDryRun= */ true);
+        if (client.callController(dryRun, CALL_TIMEOUT) instanceof ControllerResponse.PlanPreview) {
+            return "Next, " + removal;
+        }
+        String zones = lostNodeIds.stream()
+                .collect(Collectors.groupingBy(
+                        nodeId -> topology.getMember(nodeId).zone(), TreeMap::new, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .map(entry -> entry.getValue() + " in zone " + entry.getKey())
+                .collect(Collectors.joining(", "));
+        return "Next, start new nodes to replace the lost ones (" + zones + "), and then " + removal;
     }
 
     /** An override makes the nodes of a later history give up their data, so it never goes against one that answers. */
@@ -139,25 +159,6 @@ public final class RecoverCommand extends AdminCommand {
         }
         return own.canApply(whole)
                 || (own.divergesFrom(whole) && HistoryConflicts.isDisputed(own, Topology.create(whole)));
-    }
-
-    /** Earlier releases cannot apply the entry that voids a lost history. */
-    private void requireFinalization(ClusterStatus status) {
-        if (!finalizesUpgrade
-                && status.topology().getCluster().getVersion().enabled() < Release.CURRENT.formatVersion()) {
-            throw new ArcstoreException(
-                    ErrorCode.INVALID_REQUEST,
-                    "a recovery needs a finalized upgrade; run release " + Release.CURRENT.version()
-                            + " on every surviving node, and add --finalize-upgrade, which cannot be undone");
-        }
-        for (Response.NodeStatus node : streamStatuses(status).toList()) {
-            Release release = node.release();
-            if (finalizesUpgrade && (release == null || release.formatVersion() != Release.CURRENT.formatVersion())) {
-                throw new ArcstoreException(
-                        ErrorCode.INVALID_REQUEST,
-                        "--finalize-upgrade needs release " + Release.CURRENT.version() + " on node " + node.nodeId());
-            }
-        }
     }
 
     private static void sendOverride(ArcstoreClient client, List<String> nodeIds, Request.DeclareNodesLost override) {

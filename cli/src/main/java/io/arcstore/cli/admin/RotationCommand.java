@@ -49,6 +49,13 @@ abstract class RotationCommand implements Callable<Integer> {
     @ArgGroup
     ClusterSelection cluster = new ClusterSelection();
 
+    @Option(
+            names = "--skip-nodes",
+            split = ",",
+            paramLabel = "ID",
+            description = "Do not wait for these nodes. They can rejoin only with the current files.")
+    List<String> skippedNodeIds = new ArrayList<>();
+
     static final class ClusterSelection {
         @ArgGroup(exclusive = false)
         @Nullable
@@ -89,7 +96,7 @@ abstract class RotationCommand implements Callable<Integer> {
     }
 
     /** Returns the number of nodes checked, or throws unless each has loaded its current directory. */
-    final int requireLoadedFiles(List<String> skippedNodeIds) throws IOException {
+    final int requireLoadedFiles() throws IOException {
         Path directory = getAuthorityDirectory();
         CertificateAuthority authority = CertificateAuthority.open(directory);
         String expected = authority.computeFingerprint();
@@ -144,11 +151,12 @@ abstract class RotationCommand implements Callable<Integer> {
     static final class Check extends RotationCommand {
         @Override
         public Integer call() throws IOException {
-            int nodeCount = requireLoadedFiles(List.of());
+            int nodeCount = requireLoadedFiles();
             Rotation.Step step = new Rotation(getAuthorityDirectory()).findStep();
             output.printResult(
                     json -> json.addLong("node_count", nodeCount).addString("step", Objects.toString(step, null)),
-                    () -> "Every node has loaded the current credentials. "
+                    () -> "Every node " + (skippedNodeIds.isEmpty() ? "" : "that is not skipped ")
+                            + "has loaded the current credentials. "
                             + (step == null
                                     ? "No rotation is in progress."
                                     : "A rotation is at the step '" + step + "'."));
@@ -166,13 +174,6 @@ abstract class RotationCommand implements Callable<Integer> {
 
         @Option(names = "--token-only", description = "With add: keep the authority.")
         private boolean isTokenOnly;
-
-        @Option(
-                names = "--skip-nodes",
-                split = ",",
-                paramLabel = "ID",
-                description = "Do not wait for these nodes. They can rejoin only with the current files.")
-        private List<String> skippedNodeIds = new ArrayList<>();
 
         @Override
         public Integer call() throws IOException {
@@ -210,7 +211,7 @@ abstract class RotationCommand implements Callable<Integer> {
                 rotation.generateCredentials(isTokenOnly);
             } else {
                 rotation.writeFiles(current);
-                requireLoadedFiles(skippedNodeIds);
+                requireLoadedFiles();
             }
         }
 

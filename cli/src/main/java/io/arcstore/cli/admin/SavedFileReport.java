@@ -3,7 +3,6 @@ package io.arcstore.cli.admin;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
-import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.SavedFile;
 import io.arcstore.model.Topology;
@@ -27,7 +26,7 @@ record SavedFileReport(List<NodeFile> files, List<String> unlistedNodeIds) {
     }
 
     /**
-     * Asks every reachable node. One of an earlier release saves nothing, and refuses with INVALID_REQUEST.
+     * Asks every reachable node.
      *
      * @param initialTopology the topology from before the override, which can complete the removal of a node that has saved files
      */
@@ -42,9 +41,7 @@ record SavedFileReport(List<NodeFile> files, List<String> unlistedNodeIds) {
                     : null;
             if (response instanceof RepairResponse.SavedFileList list) {
                 list.files().forEach(file -> files.add(new NodeFile(nodeId, file)));
-            } else if (!(response instanceof Response.ErrorResponse error
-                    && error.code() == ErrorCode.INVALID_REQUEST
-                    && isMember(client, nodeId))) {
+            } else {
                 unlistedNodeIds.add(nodeId);
             }
         }
@@ -53,11 +50,6 @@ record SavedFileReport(List<NodeFile> files, List<String> unlistedNodeIds) {
                 .filter(nodeId -> status.topology().findMember(nodeId) == null)
                 .forEach(unlistedNodeIds::add);
         return new SavedFileReport(files, unlistedNodeIds);
-    }
-
-    /** The client itself answers INVALID_REQUEST for a node that has left its topology. */
-    private static boolean isMember(ArcstoreClient client, String nodeId) {
-        return client.fetchTopology().findMember(nodeId) != null;
     }
 
     JsonWriter addFields(JsonWriter json) {
@@ -85,8 +77,8 @@ record SavedFileReport(List<NodeFile> files, List<String> unlistedNodeIds) {
         }
         return "\nSaved "
                 + files.stream().mapToLong(saved -> saved.file().recordCount()).sum()
-                + " readable records. Importing one can overwrite a later write that was never lost."
-                + " Compare each with 'arcstore export' first, as 'Saved files' in docs/damage.md describes:"
+                + " readable records. One can be older than the present document."
+                + " Select among them with 'arcstore saved compare', as 'Saved files' in docs/operating/damage.md describes:"
                 + files.stream()
                         .map(saved -> "\n  " + saved.file().recordCount() + " on " + saved.nodeId() + " in "
                                 + saved.file().path())

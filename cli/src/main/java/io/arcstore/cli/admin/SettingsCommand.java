@@ -38,18 +38,36 @@ public final class SettingsCommand extends AdminCommand {
             description = "How long a node stays down before its replicas are rebuilt elsewhere.")
     private @Nullable Long rebuildDelayMillis;
 
+    @Option(
+            names = "--auto-recovery-delay-millis",
+            paramLabel = "MILLIS",
+            description = "How long a majority of rebooted owners waits for the others before their arc continues."
+                    + " The default of 0 waits for 'cluster recover'. Set it only if no disk is ever restored"
+                    + " from a copy: that can then lose acknowledged writes.")
+    private @Nullable Long autoRecoveryDelayMillis;
+
     @Override
     int runCommand(ArcstoreClient client) {
         if (replicationFactor != null) {
             new ClusterScrub(client)
                     .requireReadableFiles(ControllerCalls.fetchLatestTopology(client), replicationFactor);
         }
-        if (Stream.of(migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, replicationFactor)
+        if (Stream.of(
+                        migrationBytesPerSecond,
+                        maxArcBytes,
+                        rebuildDelayMillis,
+                        replicationFactor,
+                        autoRecoveryDelayMillis)
                 .anyMatch(Objects::nonNull)) {
             ControllerCalls.callAtLatestEpoch(
                     client,
                     epoch -> new ControllerRequest.ChangeSettings(
-                            migrationBytesPerSecond, maxArcBytes, rebuildDelayMillis, replicationFactor, epoch),
+                            migrationBytesPerSecond,
+                            maxArcBytes,
+                            rebuildDelayMillis,
+                            replicationFactor,
+                            epoch,
+                            autoRecoveryDelayMillis),
                     ControllerResponse.Committed.class);
         }
         printSettings(ControllerCalls.fetchLatestTopology(client));
@@ -63,6 +81,7 @@ public final class SettingsCommand extends AdminCommand {
         values.put("migration_bytes_per_second", settings.migrationBytesPerSecond());
         values.put("max_arc_bytes", settings.maxArcBytes());
         values.put("rebuild_delay_millis", settings.rebuildDelayMillis());
+        values.put("auto_recovery_delay_millis", topology.getCluster().autoRecoveryDelayMillis());
         Table table = new Table("SETTING", "VALUE");
         values.forEach((name, value) -> table.addRow(name, value));
         output.printResult(

@@ -43,7 +43,7 @@ public final class SplitCommand extends AdminCommand {
         Coordinate parsed = Coordinate.parse(coordinate);
         RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
         Coordinate root = rootDepths.getRoot(parsed);
-        awaitSplit(client, new ControllerRequest.SplitRoot(coordinate, layout.toLayout(root.equals(parsed))), deadline);
+        awaitSplit(client, layout.toLayout(root.equals(parsed)), deadline);
         Topology topology = ControllerCalls.fetchLatestTopology(client, deadline);
         int arcCount = topology.countArcs(PositionCodec.encode(root, rootDepths));
         output.printResult(
@@ -55,9 +55,13 @@ public final class SplitCommand extends AdminCommand {
         return 0;
     }
 
-    private void awaitSplit(ArcstoreClient client, ControllerRequest.SplitRoot request, Deadline deadline)
+    private void awaitSplit(ArcstoreClient client, ControllerRequest.SplitLayout splitLayout, Deadline deadline)
             throws InterruptedException {
-        while (!ControllerCalls.call(client, request, ControllerResponse.SplitProgress.class, deadline)
+        while (!ControllerCalls.callAtLatestEpoch(
+                        client,
+                        epoch -> new ControllerRequest.SplitRoot(coordinate, splitLayout, epoch),
+                        ControllerResponse.SplitProgress.class,
+                        deadline)
                 .isComplete()) {
             if (deadline.isExpired()) {
                 throw new ArcstoreException(

@@ -1,6 +1,7 @@
 package io.arcstore.cli.admin;
 
 import io.arcstore.cli.cluster.Polling;
+import io.arcstore.cli.console.DurationText;
 import io.arcstore.cli.console.Table;
 import io.arcstore.cli.security.Secrets;
 import io.arcstore.client.ArcstoreClient;
@@ -10,8 +11,10 @@ import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Role;
 import io.arcstore.model.TokenText;
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import java.io.IOException;
@@ -22,8 +25,11 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -69,6 +75,7 @@ public final class TokenCommand {
     @Command(name = "create", description = "Create a token and print it. The cluster keeps only its digest.")
     static final class CreateToken extends Subcommand {
         private static final Path STANDARD_OUTPUT = Path.of("/proc/self/fd/1");
+        private static final Duration MAX_LIFETIME = Duration.ofDays(36_500);
 
         @Parameters(paramLabel = "NAME", description = "The name under which the token is listed and revoked.")
         private String name = "";
@@ -92,10 +99,23 @@ public final class TokenCommand {
                 description = "Write the token to FILE, which only its owner can read, instead of printing it.")
         private @Nullable Path outputFile;
 
+        @Option(
+                names = "--expires-in",
+                paramLabel = "DURATION",
+                converter = DurationText.class,
+                description = "Refuse the token after this time, such as 12h or 90d. Default: never.")
+        private @Nullable Duration lifetime;
+
         private @Nullable AccessToken createdToken;
 
         @Override
         int runCommand(ArcstoreClient client) throws IOException {
+            if (lifetime != null && (lifetime.isZero() || lifetime.compareTo(MAX_LIFETIME) > 0)) {
+                throw new ArcstoreException(
+                        ErrorCode.INVALID_REQUEST,
+                        "--expires-in is " + DurationText.formatDuration(lifetime) + "; expected 1s to "
+                                + DurationText.formatDuration(MAX_LIFETIME));
+            }
             try {
                 if (outputFile == null) {
                     printToken(client);
@@ -153,15 +173,21 @@ public final class TokenCommand {
         }
 
         private String createToken(ArcstoreClient client) {
-            String secret = Secrets.generateSecret();
+            Topology topology = ControllerCalls.fetchLatestTopology(client);
+            String secret = TokenText.bindToCluster(Secrets.generateSecret(), topology.getClusterId());
+            long nowMillis = Instant.now().truncatedTo(ChronoUnit.SECONDS).toEpochMilli();
             AccessToken token = new AccessToken(
                     name,
                     TokenText.computeDigest(secret),
                     role,
                     prefixes.stream().map(Coordinate::parseStrictly).toList(),
-                    false);
-            long epoch = ControllerCalls.call(
-                            client, new ControllerRequest.CreateToken(token), ControllerResponse.Committed.class)
+                    /* isRevoked= */ false,
+                    topology.isEnabled(Feature.TOKEN_EXPIRY) ? nowMillis : AccessToken.NO_TIME,
+                    lifetime == null ? AccessToken.NO_TIME : nowMillis + lifetime.toMillis());
+            long epoch = ControllerCalls.callAtLatestEpoch(
+                            client,
+                            latestEpoch -> new ControllerRequest.CreateToken(token, latestEpoch),
+                            ControllerResponse.Committed.class)
                     .epoch();
             createdToken = token;
             awaitEpoch(client, epoch);
@@ -169,14 +195,20 @@ public final class TokenCommand {
         }
     }
 
-    @Command(name = "list", description = "List the tokens that are in force, except the root token.")
+    @Command(name = "list", description = "List the tokens that are not revoked, except the root token.")
     static final class ListTokens extends Subcommand {
         @Override
         int runCommand(ArcstoreClient client) throws IOException {
             List<AccessToken> tokens = fetchTokens(client);
-            Table table = new Table("NAME", "ROLE", "PREFIXES");
+            Table table = new Table("NAME", "ROLE", "PREFIXES", "CREATED", "EXPIRES");
+            long nowMillis = System.currentTimeMillis();
             tokens.forEach(token -> table.addRow(
-                    token.name(), token.role().getName(), token.prefixes().isEmpty() ? "all" : token.prefixes()));
+                    token.name(),
+                    token.role().getName(),
+                    token.prefixes().isEmpty() ? "all" : token.prefixes(),
+                    Objects.requireNonNullElse(formatTime(token.createdAtMillis()), "unknown"),
+                    Objects.requireNonNullElse(formatTime(token.expiresAtMillis()), "never")
+                            + (token.isExpired(nowMillis) ? " (expired)" : "")));
             output.printResult(
                     json -> json.addObjects(
                             "tokens",
@@ -187,9 +219,18 @@ public final class TokenCommand {
                                             "prefixes",
                                             token.prefixes().stream()
                                                     .map(Coordinate::toString)
-                                                    .toList())),
+                                                    .toList())
+                                    .addString("created_at", formatTime(token.createdAtMillis()))
+                                    .addString("expires_at", formatTime(token.expiresAtMillis()))
+                                    .addBoolean("expired", token.isExpired(nowMillis))),
                     table::toString);
             return ExitCode.OK;
+        }
+
+        private static @Nullable String formatTime(long timeMillis) {
+            return timeMillis == AccessToken.NO_TIME
+                    ? null
+                    : Instant.ofEpochMilli(timeMillis).toString();
         }
     }
 

@@ -3,6 +3,7 @@ package io.arcstore.cli.backup;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.json.JsonReader;
 import io.arcstore.model.json.JsonWriter;
+import io.arcstore.server.bulk.PartTasks;
 import io.arcstore.storage.common.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;

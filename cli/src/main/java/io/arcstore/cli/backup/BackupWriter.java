@@ -6,6 +6,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Topology;
 import io.arcstore.routing.CapturedArc;
+import io.arcstore.server.bulk.PartTasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -25,7 +26,12 @@ import java.util.stream.IntStream;
  */
 public record BackupWriter(
         ArcstoreClient client, BackupDirectory directory, int parallelism, LongConsumer progressListener) {
-    private record Part(Interval interval, List<CapturedArc> arcs, long documentCount, String checksumLine) {}
+    private record Part(
+            Interval interval,
+            List<CapturedArc> arcs,
+            long documentCount,
+            boolean hasExpiryTimes,
+            String checksumLine) {}
 
     public Manifest writeBackup() throws IOException {
         directory.createDirectory();
@@ -50,7 +56,9 @@ public record BackupWriter(
                 parts.size(),
                 parts.stream().mapToLong(Part::documentCount).sum(),
                 VersionRange.findLastVersion(parts.stream().map(Part::arcs).toList()),
-                !hasChanged.get());
+                !hasChanged.get(),
+                parts.stream().anyMatch(Part::hasExpiryTimes),
+                topology.getCluster().getIndexCatalog().listDefinitions());
         directory.commitBackup(manifest, parts.stream().map(Part::checksumLine).toList());
         return manifest;
     }
@@ -74,16 +82,19 @@ public record BackupWriter(
 
     private Part writePart(Interval interval, Path file) throws IOException {
         List<CapturedArc> arcs = client.captureInterval(interval, /* isRetained= */ true);
-        long documentCount = new PartCopy(client, interval, arcs, progressListener).writeFile(file);
-        return new Part(interval, arcs, documentCount, BackupDirectory.syncFile(file));
+        PartCopy copy = new PartCopy(client, interval, arcs, progressListener);
+        long documentCount = copy.writeFile(file);
+        return new Part(interval, arcs, documentCount, copy.hasExpiryTimes(), BackupDirectory.syncFile(file));
     }
 
-    /** Every write raises the last version of its arc, and the partitions of a split inherit it. */
+    /** Every write raises the last version of its arc, and the partitions of a split inherit it. An intent is a write in progress. */
     private boolean hasChanged(Part part) {
-        return client.captureInterval(part.interval(), /* isRetained= */ false).stream()
-                .anyMatch(current -> part.arcs().stream()
-                        .anyMatch(copied ->
-                                copied.arc().extent().overlaps(current.arc().extent())
+        return part.arcs().stream().anyMatch(CapturedArc::hasWriteIntent)
+                || client.captureInterval(part.interval(), /* isRetained= */ false).stream()
+                        .anyMatch(current -> part.arcs().stream()
+                                .anyMatch(copied -> copied.arc()
+                                                .extent()
+                                                .overlaps(current.arc().extent())
                                         && copied.lastVersion() != current.lastVersion()));
     }
 }

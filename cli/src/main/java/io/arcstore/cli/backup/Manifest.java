@@ -1,5 +1,6 @@
 package io.arcstore.cli.backup;
 
+import io.arcstore.model.IndexDefinition;
 import io.arcstore.model.Limits;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.json.JsonReader;
@@ -23,11 +24,17 @@ public record Manifest(
         int partCount,
         long documentCount,
         long lastVersion,
-        boolean isClusterSnapshot) {
-    private static final int FORMAT_VERSION = 1;
+        boolean isClusterSnapshot,
+        boolean hasExpiryTimes,
+        List<IndexDefinition> indexes) {
+    private static final int FORMAT_VERSION = 2;
+
+    /** Release 0.3.1 reads only this one, which has no expiry times and no indexes. */
+    private static final int PLAIN_FORMAT_VERSION = 1;
 
     public void writeFields(JsonWriter writer) {
-        writer.addLong("format_version", FORMAT_VERSION)
+        boolean isPlain = !hasExpiryTimes && indexes.isEmpty();
+        writer.addLong("format_version", isPlain ? PLAIN_FORMAT_VERSION : FORMAT_VERSION)
                 .addString("cluster_id", clusterId)
                 .addString("start_time", startTime)
                 .addObject(
@@ -37,6 +44,10 @@ public record Manifest(
                 .addLong("document_count", documentCount)
                 .addString("last_version", Long.toString(lastVersion))
                 .addBoolean("is_cluster_snapshot", isClusterSnapshot);
+        if (!isPlain) {
+            writer.addBoolean("has_expiry_times", hasExpiryTimes)
+                    .addObjects("indexes", indexes, index -> ManifestIndexes.writeFields(writer, index));
+        }
     }
 
     public String describeConsistency() {
@@ -57,6 +68,8 @@ public record Manifest(
             long documentCount;
             long lastVersion;
             boolean isClusterSnapshot;
+            boolean hasExpiryTimes;
+            List<IndexDefinition> indexes = List.of();
         };
         reader.readObject(name -> {
             switch (name) {
@@ -72,6 +85,9 @@ public record Manifest(
                     fields.lastVersion = Versions.parseVersion(reader.readString())
                             .orElseThrow(() -> reader.createFieldError("must be a version"));
                 case "is_cluster_snapshot" -> fields.isClusterSnapshot = reader.readBoolean();
+                case "has_expiry_times" -> fields.hasExpiryTimes = reader.readBoolean();
+                case "indexes" ->
+                    fields.indexes = reader.readArray(Limits.MAX_INDEXES, () -> ManifestIndexes.readDefinition(reader));
                 default -> reader.skipDocument();
             }
         });
@@ -82,6 +98,8 @@ public record Manifest(
                 reader.requireField(fields.partCount, "part_count").intValue(),
                 fields.documentCount,
                 fields.lastVersion,
-                fields.isClusterSnapshot);
+                fields.isClusterSnapshot,
+                fields.hasExpiryTimes,
+                fields.indexes);
     }
 }

@@ -3,6 +3,7 @@ package io.arcstore.cli.backup;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.ExpiryTimes;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
@@ -34,6 +35,7 @@ final class PartCopy {
     private final LongConsumer progressListener;
     private long lastRenewalNanos = System.nanoTime();
     private long documentCount;
+    private boolean hasExpiryTimes;
 
     PartCopy(ArcstoreClient client, Interval interval, List<CapturedArc> arcs, LongConsumer progressListener) {
         this.client = client;
@@ -56,6 +58,10 @@ final class PartCopy {
         return documentCount;
     }
 
+    boolean hasExpiryTimes() {
+        return hasExpiryTimes;
+    }
+
     private void copyArc(CapturedArc arc, DataOutputStream output) throws IOException {
         Position start = interval.start();
         ScanResult result;
@@ -63,6 +69,10 @@ final class PartCopy {
             renewWaitingArcs();
             result = readDocuments(arc, new Interval(start, interval.end()), MAX_DOCUMENTS_PER_READ);
             for (StoredDocument document : result.documents()) {
+                if (document.expiresAt() != ExpiryTimes.NEVER) {
+                    PartFormat.writeExpiry(output, document.expiresAt());
+                    hasExpiryTimes = true;
+                }
                 PartFormat.writeRecord(
                         output, PositionCodec.decode(document.position()).toString(), document.json());
                 start = document.position().getSuccessor();

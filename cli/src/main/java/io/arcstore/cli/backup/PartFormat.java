@@ -2,8 +2,12 @@ package io.arcstore.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.arcstore.model.Coordinate;
+import io.arcstore.model.ExpiryTimes;
 import io.arcstore.model.Limits;
-import io.arcstore.routing.Operation;
+import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RootDepths;
+import io.arcstore.model.StoredDocument;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -17,10 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A part is one gzip stream of records. A record is a coordinate in UTF-8 and a document, each preceded by its length
- * as a big-endian 32-bit number. A coordinate length of 0 ends the part.
+ * as a big-endian 32-bit number. A coordinate length of 0 ends the part. An expiry time precedes its record, as the length -1 and a
+ * 64-bit number.
  */
 public final class PartFormat {
     private static final int BUFFER_BYTES = 64 << 10;
+
+    private static final int EXPIRY_MARKER = -1;
 
     private PartFormat() {}
 
@@ -28,15 +35,25 @@ public final class PartFormat {
         return new DataInputStream(new BufferedInputStream(new GzipInput(Files.newInputStream(file)), BUFFER_BYTES));
     }
 
-    /** Returns the put that restores the next record, or null at the end, once the gzip checksum has matched. */
-    public static @Nullable Operation readRecord(DataInputStream input) throws IOException {
-        byte[] coordinate = readField(input, Limits.MAX_COORDINATE_BYTES);
-        if (coordinate.length == 0 && input.read() >= 0) {
-            throw new IOException("the part has data after its end marker");
+    /** Returns the next document, without a version, or null at the end, once the gzip checksum has matched. */
+    public static @Nullable StoredDocument readDocument(DataInputStream input, RootDepths rootDepths)
+            throws IOException {
+        int length = input.readInt();
+        long expiresAt = ExpiryTimes.NEVER;
+        if (length == EXPIRY_MARKER) {
+            expiresAt = input.readLong();
+            length = input.readInt();
         }
-        return coordinate.length == 0
-                ? null
-                : Operation.put(new String(coordinate, UTF_8), readField(input, Limits.MAX_DOCUMENT_BYTES));
+        if (length == 0) {
+            if (input.read() >= 0) {
+                throw new IOException("the part has data after its end marker");
+            }
+            return null;
+        }
+        Coordinate coordinate =
+                Coordinate.parseStrictly(new String(readField(input, length, Limits.MAX_COORDINATE_BYTES), UTF_8));
+        byte[] json = readField(input, input.readInt(), Limits.MAX_DOCUMENT_BYTES);
+        return new StoredDocument(PositionCodec.encode(coordinate, rootDepths), 0, json, expiresAt);
     }
 
     static DataOutputStream openOutput(Path file) throws IOException {
@@ -53,6 +70,12 @@ public final class PartFormat {
         writeField(output, json);
     }
 
+    /** Gives the next record an expiry time. */
+    static void writeExpiry(DataOutputStream output, long expiresAt) throws IOException {
+        output.writeInt(EXPIRY_MARKER);
+        output.writeLong(expiresAt);
+    }
+
     static void writeEnd(DataOutputStream output) throws IOException {
         output.writeInt(0);
     }
@@ -62,8 +85,7 @@ public final class PartFormat {
         output.write(field);
     }
 
-    private static byte[] readField(DataInputStream input, int maxBytes) throws IOException {
-        int length = input.readInt();
+    private static byte[] readField(DataInputStream input, int length, int maxBytes) throws IOException {
         if (length < 0 || length > maxBytes) {
             throw new IOException("a field has " + length + " bytes; expected 0 to " + maxBytes);
         }

@@ -6,6 +6,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.protocol.BackupRequest.AdvanceArcVersion;
 import io.arcstore.routing.CapturedArc;
+import io.arcstore.server.bulk.PartTasks;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -21,16 +22,19 @@ public final class VersionRange {
 
     private VersionRange() {}
 
-    /** Returns once every arc, with or without documents, issues only versions of a new range. */
-    public static void startNewRange(ArcstoreClient client, Manifest manifest, int parallelism) throws IOException {
+    /** Returns once every arc of {@code target}, with or without documents, issues only versions of a new range. */
+    static void startNewRange(ArcstoreClient client, Interval target, long sourceVersion, int parallelism)
+            throws IOException {
         List<Interval> intervals =
-                BackupWriter.planIntervals(client.fetchTopology().getArcIndex().findOverlapping(Interval.ALL));
+                BackupWriter.planIntervals(client.fetchTopology().getArcIndex().findOverlapping(Interval.ALL)).stream()
+                        .filter(target::overlaps)
+                        .toList();
         long clusterVersion = findLastVersion(PartTasks.runWithRetries(
                 client,
                 intervals.size(),
                 parallelism,
                 index -> client.captureInterval(intervals.get(index), /* isRetained= */ false)));
-        long startVersion = drawStartVersion(Math.max(clusterVersion, manifest.lastVersion()));
+        long startVersion = drawStartVersion(Math.max(clusterVersion, sourceVersion));
         PartTasks.runWithRetries(
                 client,
                 intervals.size(),

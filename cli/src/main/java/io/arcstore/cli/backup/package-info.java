@@ -1,4 +1,4 @@
-/** The backup format and its writer. See docs/backup.md. */
+/** The backup format and its writer. See docs/operating/backup.md. */
 @NullMarked
 package io.arcstore.cli.backup;
 

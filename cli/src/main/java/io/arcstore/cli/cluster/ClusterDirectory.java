@@ -44,6 +44,10 @@ final class ClusterDirectory {
         return getCertificatesDirectory().resolve("nodes", HOST);
     }
 
+    Path getGatewayAuditDirectory() {
+        return path.resolve("logs").resolve("gateway-audit");
+    }
+
     Path getLogFile(String processName) {
         return path.resolve("logs").resolve(processName + ".log");
     }

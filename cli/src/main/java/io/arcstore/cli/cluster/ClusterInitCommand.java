@@ -4,7 +4,9 @@ import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -25,12 +27,16 @@ public final class ClusterInitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClientOptions options = cluster.toClientOptions();
+        ClientOptions options = cluster.toClientOptions().withClusterId(null);
         List<String> addresses = options.seeds();
         try (ClusterStartup startup = new ClusterStartup(options, () -> {})) {
             System.err.println("Waiting for " + addresses.size() + " nodes...");
             startup.awaitNodes(addresses, _ -> true);
             String clusterId = startup.initializeCluster(addresses, creation.toSettings(addresses.size()));
+            Optional<Path> directory = cluster.findDirectory();
+            if (directory.isPresent()) {
+                new ClusterDirectory(directory.get()).updateFile(file -> file.withClusterId(clusterId));
+            }
             startup.awaitArcs(addresses);
             output.printResult(
                     writer -> writer.addString("cluster_id", clusterId).addLong("node_count", addresses.size()),

@@ -5,6 +5,7 @@ import io.arcstore.client.ClientOptions;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ClusterSettings;
+import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
@@ -90,6 +91,10 @@ final class ClusterStartup implements AutoCloseable {
         awaitNodes(addresses, status -> status.epoch() > 0);
     }
 
+    String fetchClusterId() {
+        return client.fetchTopology().getClusterId();
+    }
+
     /** Creates the cluster, or completes an interrupted creation, and returns its id. It creates nothing on a node that has lost its disk. */
     String initializeCluster(List<String> addresses, ClusterSettings settings) {
         Map<String, Response.NodeDescription> nodes =
@@ -99,7 +104,8 @@ final class ClusterStartup implements AutoCloseable {
                         .thenComparing(Member::id)
                         .thenComparing(Member::address));
         nodes.forEach((address, node) -> addressesByMember.put(node.member(), address));
-        TopologyDelta draft = InitialPlacement.create("", settings, List.copyOf(addressesByMember.keySet()));
+        TopologyDelta draft = InitialPlacement.create("", settings, List.copyOf(addressesByMember.keySet()))
+                .withVersion(ClusterVersion.of(TargetRelease.get()));
         // The id ends with a digest of epoch 1, by which a repetition recognizes its cluster.
         String suffix = "-"
                 + UUID.nameUUIDFromBytes(Codec.of(TopologyDelta.class).encode(draft))
@@ -232,7 +238,18 @@ final class ClusterStartup implements AutoCloseable {
                 : Optional.empty();
     }
 
+    /** Returns every id whose removal was committed before this call, and throws if the controller does not answer. */
+    List<String> fetchConfirmedRemovedIds() {
+        Response response = client.callController(new ControllerRequest.ConfirmTopology(0), CALL_TIMEOUT);
+        return Topology.create(
+                        response.requireType(Response.TopologyResult.class).delta())
+                .getCluster()
+                .removedNodeIds();
+    }
+
     ControllerResponse addMembers(List<Member> members, boolean isDryRun) {
+        // The node would refuse too, but remain a member.
+        client.fetchTopology().getCluster().getVersion().checkJoin();
         return client.callController(
                         new ControllerRequest.ChangeMembers(new ControllerRequest.AddNodes(null, members), isDryRun),
                         CALL_TIMEOUT)

@@ -62,9 +62,7 @@ public final class LocalCluster {
 
     /** Replaces the token in the {@code cluster.json} in {@code path}, where commands and the gateway read it. */
     public static void replaceToken(Path path, String token) throws IOException {
-        new ClusterDirectory(path)
-                .updateFile(
-                        file -> new ClusterFile(file.gateway(), file.gatewayPid(), token, file.seeds(), file.nodes()));
+        new ClusterDirectory(path).updateFile(file -> file.withToken(token));
     }
 
     /** Sets whether {@link #createCluster} creates certificates, which the nodes then use. */
@@ -163,7 +161,7 @@ public final class LocalCluster {
         var _ = previewAddition(nodeCount, zone, weight);
         List<ClusterFile.Node> added = new ArrayList<>();
         try (ClusterStartup startup = openStartup()) {
-            List<String> removedIds = fetchRemovedNodeIds();
+            List<String> removedIds = startup.fetchConfirmedRemovedIds();
             List<ClusterFile.Node> nodes = directory
                     .updateFile(file -> {
                         added.addAll(describeNewNodes(file, removedIds, nodeCount, zone));
@@ -189,8 +187,9 @@ public final class LocalCluster {
 
     ControllerResponse.PlanPreview previewAddition(int nodeCount, @Nullable String zone, double weight)
             throws IOException {
-        List<ClusterFile.Node> nodes = describeNewNodes(directory.loadFile(), fetchRemovedNodeIds(), nodeCount, zone);
         try (ClusterStartup startup = openStartup()) {
+            List<ClusterFile.Node> nodes =
+                    describeNewNodes(directory.loadFile(), startup.fetchConfirmedRemovedIds(), nodeCount, zone);
             return startup.addMembers(toMembers(nodes, weight), true).requireType(ControllerResponse.PlanPreview.class);
         }
     }
@@ -245,8 +244,10 @@ public final class LocalCluster {
             }
             startup.awaitArcs(file.seeds());
             startup.awaitGateway(file.gateway() + "/ready");
+            String clusterId = startup.fetchClusterId();
+            directory.updateFile(current -> current.withClusterId(clusterId));
         }
-        return file;
+        return directory.loadFile();
     }
 
     private List<ClusterFile.Node> describeNewNodes(

@@ -66,8 +66,16 @@ final class LocalProcesses {
         String port = String.valueOf(URI.create(file.gateway()).getPort());
         long pid = launchProcess(
                 "gateway",
-                List.of("gateway", "run", "--directory", directory.getPath().toString(), "--port", port));
-        return new ClusterFile(file.gateway(), pid, file.token(), file.seeds(), file.nodes());
+                List.of(
+                        "gateway",
+                        "run",
+                        "--directory",
+                        directory.getPath().toString(),
+                        "--port",
+                        port,
+                        "--audit-directory",
+                        directory.getGatewayAuditDirectory().toString()));
+        return file.withGatewayPid(pid);
     }
 
     Optional<ProcessHandle> findNode(ClusterFile.Node node) {

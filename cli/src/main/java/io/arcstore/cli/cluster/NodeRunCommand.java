@@ -5,6 +5,8 @@ import io.arcstore.client.Addresses;
 import io.arcstore.client.options.TokenOptions;
 import io.arcstore.model.Member;
 import io.arcstore.server.CodePreloader;
+import io.arcstore.server.HugePages;
+import io.arcstore.server.NativeHeapTrimmer;
 import io.arcstore.server.NodeRunner;
 import io.arcstore.server.net.NodeConfiguration;
 import io.arcstore.server.security.NodeCredentials;
@@ -33,6 +35,12 @@ public final class NodeRunCommand implements Callable<Integer> {
 
     /** A smaller node has no native memory to spare for code that it may never run. */
     private static final long MIN_PRELOAD_HEAP_BYTES = 1 << 30;
+
+    /** From this size on, the launcher selects ZGC. */
+    private static final long MIN_HUGE_PAGE_HEAP_BYTES = 512 << 20;
+
+    /** A larger node has room for its free native memory, whose trim would take too long. */
+    private static final long MIN_UNTRIMMED_HEAP_BYTES = 1 << 30;
 
     @Option(
             names = "--id",
@@ -127,6 +135,12 @@ public final class NodeRunCommand implements Callable<Integer> {
         try {
             if (!isHeapLazy && configuration.heapBytes() >= MIN_PRELOAD_HEAP_BYTES) {
                 CodePreloader.preloadNodeCode();
+            }
+            if (!isHeapLazy && configuration.heapBytes() >= MIN_HUGE_PAGE_HEAP_BYTES) {
+                HugePages.startCollapsing();
+                if (configuration.heapBytes() < MIN_UNTRIMMED_HEAP_BYTES) {
+                    NativeHeapTrimmer.startTrimming(2 * configuration.heapBytes());
+                }
             }
             runner.runNode();
             exitCode.complete(ExitCode.OK);

@@ -2,8 +2,11 @@ package io.arcstore.cli.data;
 
 import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -25,7 +28,7 @@ abstract class ClientCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         validateArguments();
-        try (ArcstoreClient client = ArcstoreClient.open(cluster.toClientOptions())) {
+        try (ArcstoreClient client = openClient(cluster.toCommandOptions())) {
             return runCommand(client);
         }
     }
@@ -33,8 +36,17 @@ abstract class ClientCommand implements Callable<Integer> {
     /** Checks what picocli does not, with {@link #requireUsage}. */
     void validateArguments() {}
 
+    ArcstoreClient openClient(ClientOptions options) {
+        return ArcstoreClient.open(options);
+    }
+
     /** Returns the exit code. */
     abstract int runCommand(ArcstoreClient client) throws IOException;
+
+    /** Returns the directory of the cluster, unless it is selected by its seeds. */
+    final Optional<Path> findClusterDirectory() {
+        return cluster.findDirectory();
+    }
 
     final void requireUsage(boolean isValid, String message) {
         if (!isValid) {

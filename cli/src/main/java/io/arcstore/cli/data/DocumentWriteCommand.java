@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.arcstore.model.Limits;
 import io.arcstore.model.json.JsonDocuments;
 import java.io.IOException;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -18,6 +19,9 @@ abstract class DocumentWriteCommand extends WriteCommand {
             paramLabel = "FILE",
             description = "Read the JSON from FILE.")
     private String file = DataFiles.STANDARD_STREAM;
+
+    @ArgGroup
+    ExpiryOptions expiry = new ExpiryOptions();
 
     @Override
     final void validateArguments() {

@@ -1,10 +1,10 @@
 package io.arcstore.cli.data;
 
-import io.arcstore.cli.backup.Retries;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.ExportPage;
+import io.arcstore.server.bulk.Retries;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

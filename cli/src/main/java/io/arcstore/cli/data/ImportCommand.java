@@ -3,10 +3,13 @@ package io.arcstore.cli.data;
 import io.arcstore.cli.console.Failures;
 import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.BulkWriters;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.model.RootDepths;
+import io.arcstore.model.Topology;
 import io.arcstore.model.json.JsonWriter;
 import io.arcstore.routing.Operation;
+import io.arcstore.server.bulk.ThrottledWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -26,12 +29,24 @@ public final class ImportCommand extends ClientCommand {
     private String file = "";
 
     @Override
+    void validateArguments() {
+        requireUsage(!SavedRecord.isSavedFile(file), file + " is a saved file: " + SavedRecord.IMPORT_REFUSAL);
+    }
+
+    @Override
+    ArcstoreClient openClient(ClientOptions options) {
+        return BulkWriters.openClient(options);
+    }
+
+    @Override
     int runCommand(ArcstoreClient client) throws IOException {
         ProgressReporter progress = new ProgressReporter("Imported");
-        WriteBarrier barrier = WriteBarrier.registerForShutdown(ClientOptions.DEFAULT_WRITE_TIMEOUT);
+        WriteBarrier barrier = WriteBarrier.registerForShutdown();
         Importer.Result result;
         try (InputStream input = DataFiles.openInput(file)) {
-            RootDepths rootDepths = client.fetchTopology().getSettings().rootDepths();
+            Topology topology = client.fetchTopology();
+            barrier.expirePredecessors(client, topology);
+            RootDepths rootDepths = topology.getSettings().rootDepths();
             ThrottledWriter throttledWriter =
                     new ThrottledWriter(batch -> barrier.startWrite(() -> client.batchAsync(batch)));
             Function<List<Operation>, CompletableFuture<Long>> batchWriter = batch -> {

@@ -7,6 +7,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
 import io.arcstore.model.RootDepths;
 import io.arcstore.routing.Operation;
+import io.arcstore.server.bulk.ThrottledWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -20,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,6 @@ final class Importer {
     private static final int RECORD_OVERHEAD_BYTES = 32;
     private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final int MAX_UNSENT_BYTES = 1 << 20;
-    static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
     private static final int MAX_IN_FLIGHT_BATCHES = 1024;
 
     /** About 10 ms of work for the event loop of a node, which is how long other requests can queue behind an import. */
@@ -69,13 +68,6 @@ final class Importer {
     record Result(
             long storedCount, long unknownCount, @Nullable Failure failure) {}
 
-    /** Yields one put for each record, and null at the end. */
-    @FunctionalInterface
-    interface RecordSource {
-        @Nullable
-        Operation readRecord() throws IOException;
-    }
-
     private static final class Batch {
         final List<Operation> operations = new ArrayList<>();
         final List<Long> lineNumbers = new ArrayList<>();
@@ -103,25 +95,18 @@ final class Importer {
 
     Result importRecords(InputStream input) {
         LineReader reader = new LineReader(input, MAX_LINE_BYTES);
-        RecordSource source = () -> {
-            byte[] line = reader.readNonBlankLine();
-            return line == null ? null : JsonLines.parseRecord(line);
-        };
-        return importRecords(source, reader::getLineNumber);
-    }
-
-    Result importRecords(RecordSource source, LongSupplier lineNumber) {
         try {
-            for (Operation record = source.readRecord();
-                    record != null && failure == null;
-                    record = source.readRecord()) {
+            for (byte[] line = reader.readNonBlankLine();
+                    line != null && failure == null;
+                    line = reader.readNonBlankLine()) {
+                Operation record = JsonLines.parseRecord(line);
                 addRecord(
                         record,
-                        lineNumber.getAsLong(),
+                        reader.getLineNumber(),
                         RECORD_OVERHEAD_BYTES + record.coordinate().length() + record.json().length);
             }
         } catch (ArcstoreException | IOException cause) {
-            recordFailure(lineNumber.getAsLong(), cause);
+            recordFailure(reader.getLineNumber(), cause);
         }
         sendUnsentBatches();
         while (!inFlight.isEmpty()) {
@@ -135,7 +120,7 @@ final class Importer {
         Coordinate root = rootDepths.getRoot(coordinate);
         Batch batch = unsentByRoot.computeIfAbsent(root, _ -> new Batch());
         batch.lineNumbers.add(lineNumber);
-        batch.operations.add(Operation.put(coordinate.toString(), record.json()));
+        batch.operations.add(new Operation(coordinate.toString(), record.action(), List.of(), null));
         batch.byteCount += byteCount;
         unsentBytes += byteCount;
         if (batch.operations.size() == Limits.MAX_BATCH_OPERATIONS || batch.byteCount >= MAX_BATCH_BYTES) {
@@ -157,7 +142,7 @@ final class Importer {
                 && (inFlight.element().outcome.isDone()
                         || inFlight.size() >= MAX_IN_FLIGHT_BATCHES
                         || inFlightRecordCount >= MAX_IN_FLIGHT_RECORDS
-                        || inFlightBytes >= MAX_IN_FLIGHT_BYTES)) {
+                        || inFlightBytes >= ThrottledWriter.MAX_IN_FLIGHT_BYTES)) {
             awaitOldestBatch();
         }
         for (Operation operation : batch.operations) {

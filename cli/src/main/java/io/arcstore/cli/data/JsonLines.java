@@ -4,16 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.ExpiryTimes;
 import io.arcstore.model.json.JsonLineWriter;
 import io.arcstore.model.json.JsonReader;
+import io.arcstore.model.json.JsonWriter;
+import io.arcstore.protocol.write.Expiry;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.Operation;
+import io.arcstore.server.gateway.json.ResultFields;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The format of import and export: one {@code {"coordinate", "document"}} object per line. */
+/** The format of import and export: one {@code {"coordinate", "document"}} object per line, which can also have {@code "expires_at"}. */
 final class JsonLines {
     static final String FORMAT_HINT = "expected JSON Lines, with one whole record on each line"
             + " (convert a JSON array with jq -c '.[]', and indented records with jq -c '.')";
@@ -33,7 +39,16 @@ final class JsonLines {
     }
 
     static void writeRecord(OutputStream stream, Document document) {
-        JsonLineWriter.writeLine(stream, document.getPath(), "document", document.getJson());
+        JsonLineWriter.writeLine(stream, document.getPath(), document.stored().expiresAt(), document.getJson());
+    }
+
+    static void writeVersionedRecord(OutputStream stream, Document document) throws IOException {
+        writeObject(stream, writer -> ResultFields.addDocument(writer, document));
+    }
+
+    static void writeObject(OutputStream stream, Consumer<JsonWriter> fields) throws IOException {
+        stream.write(JsonLineWriter.replaceLineBreaks(JsonWriter.toBytes(fields)));
+        stream.write('\n');
     }
 
     /** {@link #writeRecord} adds no white space, so in a line of exactly its form, that around the value belongs to the document. */
@@ -45,9 +60,11 @@ final class JsonLines {
         }
         byte[] json = Arrays.copyOfRange(line, start, end);
         ByteArrayOutputStream exported = new ByteArrayOutputStream();
-        JsonLineWriter.writeLine(exported, record.coordinate(), "document", new byte[] {'0'});
+        Expiry expiry = record.action().expiry();
+
+        JsonLineWriter.writeLine(exported, record.coordinate(), Expiry.getFixedTime(expiry), new byte[] {'0'});
         return Arrays.equals(line, 0, start, exported.toByteArray(), 0, exported.size() - "0}\n".length())
-                ? Operation.put(record.coordinate(), json)
+                ? Operation.put(record.coordinate(), json).withExpiry(expiry)
                 : record;
     }
 
@@ -65,17 +82,24 @@ final class JsonLines {
             String coordinate;
 
             byte @Nullable [] document;
+
+            long expiresAt = ExpiryTimes.NEVER;
         };
         reader.readObject(name -> {
             switch (name) {
                 case "coordinate" -> fields.coordinate = reader.readString();
                 case "document" -> fields.document = reader.readDocument();
+                case "expires_at" -> fields.expiresAt = ExpiryTimes.parseTime(reader.readString());
                 // The output of 'get --json' is a record too. The cluster assigns a new version.
                 case "version" -> reader.skipDocument();
-                default -> throw reader.createUnknownFieldError("coordinate or document");
+                case "saved", "current" ->
+                    throw new ArcstoreException(ErrorCode.INVALID_DOCUMENT, SavedRecord.IMPORT_REFUSAL);
+                default -> throw reader.createUnknownFieldError("coordinate, expires_at or document");
             }
         });
         return Operation.put(
-                reader.requireField(fields.coordinate, "coordinate"), reader.requireField(fields.document, "document"));
+                        reader.requireField(fields.coordinate, "coordinate"),
+                        reader.requireField(fields.document, "document"))
+                .withExpiry(Expiry.fromTime(fields.expiresAt));
     }
 }

@@ -9,6 +9,6 @@ import picocli.CommandLine.Command;
 public final class PatchCommand extends DocumentWriteCommand {
     @Override
     Operation createOperation(String coordinate) throws IOException {
-        return Operation.patch(coordinate, readDocument());
+        return expiry.applyTo(Operation.patch(coordinate, readDocument()));
     }
 }

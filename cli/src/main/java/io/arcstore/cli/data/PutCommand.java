@@ -9,6 +9,6 @@ import picocli.CommandLine.Command;
 public final class PutCommand extends DocumentWriteCommand {
     @Override
     Operation createOperation(String coordinate) throws IOException {
-        return Operation.put(coordinate, readDocument());
+        return expiry.applyTo(Operation.put(coordinate, readDocument()));
     }
 }

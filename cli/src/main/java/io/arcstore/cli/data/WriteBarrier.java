@@ -1,6 +1,8 @@
 package io.arcstore.cli.data;
 
-import java.time.Duration;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.BulkWriters;
+import io.arcstore.model.Topology;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -11,24 +13,35 @@ import java.util.function.Supplier;
  * overwrite a later one. So a process outlives its writes, and begins them only after those of a killed predecessor have expired.
  */
 final class WriteBarrier {
-    private final Semaphore permits = new Semaphore(Integer.MAX_VALUE, /* fair= */ true);
-    private final CompletableFuture<Boolean> predecessorExpiry;
+    private static final long MAX_SILENT_WAIT_SECONDS = 1;
 
-    private WriteBarrier(Duration writeTimeout) {
-        predecessorExpiry =
-                new CompletableFuture<Boolean>().completeOnTimeout(true, writeTimeout.toNanos(), TimeUnit.NANOSECONDS);
-    }
+    private final Semaphore permits = new Semaphore(Integer.MAX_VALUE, /* fair= */ true);
+    private final CompletableFuture<Boolean> predecessorExpiry = new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, BulkWriters.WRITE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+
+    private WriteBarrier() {}
 
     /** Returns a barrier that delays the exit of the process, also after SIGINT or SIGTERM. */
-    static WriteBarrier registerForShutdown(Duration writeTimeout) {
-        WriteBarrier barrier = new WriteBarrier(writeTimeout);
+    static WriteBarrier registerForShutdown() {
+        WriteBarrier barrier = new WriteBarrier();
         Runtime.getRuntime().addShutdownHook(new Thread(barrier::blockAndAwaitWrites));
         return barrier;
     }
 
-    /** Blocks until {@code writeTimeout} has passed since the creation of this barrier. */
+    /** Asks the nodes to expire earlier writes. Unless all of them do, those writes expire by their timeout. */
+    void expirePredecessors(ArcstoreClient client, Topology topology) {
+        var _ = BulkWriters.expireWrites(client, topology).thenAccept(hasExpired -> {
+            if (hasExpired) {
+                predecessorExpiry.complete(true);
+            }
+        });
+    }
+
     void awaitPredecessorExpiry() {
-        if (!predecessorExpiry.isDone()) {
+        if (!predecessorExpiry
+                .copy()
+                .completeOnTimeout(false, MAX_SILENT_WAIT_SECONDS, TimeUnit.SECONDS)
+                .join()) {
             System.err.println("Waiting until the writes of any killed import or restore have expired.");
             predecessorExpiry.join();
         }

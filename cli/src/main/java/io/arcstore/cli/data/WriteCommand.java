@@ -1,10 +1,17 @@
 package io.arcstore.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.Coordinate;
+import io.arcstore.model.ErrorCode;
+import io.arcstore.model.json.FieldPredicate;
+import io.arcstore.model.json.JsonReader;
+import io.arcstore.protocol.write.WriteResult;
 import io.arcstore.routing.Operation;
 import io.arcstore.server.gateway.json.Versions;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -21,11 +28,30 @@ abstract class WriteCommand extends ClientCommand {
     @Option(names = "--if-absent", description = "Fail if the document exists.")
     private boolean expectsAbsent;
 
+    @Option(names = "--if-exists", description = "Fail if the document is absent.")
+    private boolean expectsDocument;
+
+    @Option(
+            names = "--if",
+            paramLabel = "PREDICATES",
+            description =
+                    "Fail unless all hold, for example '[{\"field\": \"/count\", \"op\": \"gt\", \"value\": 0}]'.")
+    private String predicates = "[]";
+
     abstract Operation createOperation(String coordinate) throws IOException;
+
+    void printResult(WriteResult result) {
+        output.printResult(
+                writer -> Versions.addVersion(writer, result.version()),
+                () -> "Committed as version " + result.version());
+    }
 
     @Override
     void validateArguments() {
         requireUsage(expectedVersion == null || !expectsAbsent, "--if-version and --if-absent are mutually exclusive");
+        requireUsage(
+                !expectsDocument || (expectedVersion == null && !expectsAbsent),
+                "--if-exists excludes --if-version and --if-absent");
     }
 
     @Override
@@ -35,8 +61,14 @@ abstract class WriteCommand extends ClientCommand {
         if (expectedVersion != null) {
             operation = operation.ifVersion(expectedVersion);
         }
-        long version = client.write(expectsAbsent ? operation.ifAbsent() : operation);
-        output.printResult(writer -> Versions.addVersion(writer, version), () -> "Committed as version " + version);
+        if (expectsAbsent || expectsDocument) {
+            operation = expectsAbsent ? operation.ifAbsent() : operation.ifExists();
+        }
+        for (FieldPredicate predicate : JsonReader.parse(
+                predicates.getBytes(UTF_8), ErrorCode.INVALID_REQUEST, "--if", FieldPredicate::readList)) {
+            operation = operation.ifField(predicate);
+        }
+        printResult(client.executeBatch(List.of(operation)));
         return ExitCode.OK;
     }
 }

@@ -1,5 +1,6 @@
 package io.arcstore.cli.gateway;
 
+import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.server.gateway.Gateway;
 import io.arcstore.server.gateway.GatewayOptions;
@@ -47,6 +48,12 @@ final class GatewayRunCommand implements Callable<Integer> {
             description = "Serve HTTPS with this directory from 'certificates create'. Required off loopback.")
     private @Nullable Path tlsDirectory;
 
+    @Option(
+            names = "--audit-directory",
+            paramLabel = "D",
+            description = "Write the audit log to files in this directory. Default: to the log of the process.")
+    private @Nullable Path auditDirectory;
+
     @Spec
     @SuppressWarnings("NullAway.Init")
     private CommandSpec command;
@@ -56,12 +63,16 @@ final class GatewayRunCommand implements Callable<Integer> {
         if (port < 0 || port > MAX_PORT) {
             throw new ParameterException(command.commandLine(), "--port is " + port + "; expected 0 to " + MAX_PORT);
         }
-        if (threadCount < 1) {
+        if (threadCount < 1 || threadCount > ClientOptions.MAX_IO_THREAD_COUNT) {
             throw new ParameterException(
-                    command.commandLine(), "--threads is " + threadCount + "; expected at least 1");
+                    command.commandLine(),
+                    "--threads is " + threadCount + "; expected 1 to " + ClientOptions.MAX_IO_THREAD_COUNT);
         }
         ServerTls tls = tlsDirectory == null ? null : ServerTls.loadForGateway(tlsDirectory);
         GatewayOptions options = GatewayOptions.of(new InetSocketAddress(host, port), threadCount, tls);
+        if (auditDirectory != null) {
+            options = options.withAuditDirectory(auditDirectory);
+        }
         try (ReloadingClient client = new ReloadingClient(cluster, Gateway.createEventLoops(threadCount))) {
             Gateway gateway = client.startGateway(options);
             Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "arcstore-gateway-shutdown"));

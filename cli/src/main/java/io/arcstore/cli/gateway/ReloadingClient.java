@@ -59,8 +59,10 @@ final class ReloadingClient implements AutoCloseable {
             return;
         }
         Topology known = client.findTopology();
-        ArcstoreClient next =
-                Gateway.openClient(known == null ? options : addMembersToSeeds(options, known), eventLoops);
+        ArcstoreClient next = Gateway.openClient(
+                known == null ? options : addMembersToSeeds(options, known).withClusterId(known.getClusterId()),
+                eventLoops,
+                client);
         try {
             Topology fetched = next.fetchTopology();
             if (known != null

@@ -18,6 +18,7 @@ import io.arcstore.protocol.DiskSpace;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -82,6 +83,45 @@ class BacklogWaitTest {
         assertThatThrownBy(() -> backlogWait.waitForEmptyBacklog(() -> status, 0, Deadline.NONE))
                 .hasMessageContaining("the migration backlog is still")
                 .matches(failure -> failure.getMessage().contains("n1 in zone z1 has a nearly full disk") == isNamed);
+    }
+
+    @Test
+    void waitForMembersEndsWithTheJoin() throws InterruptedException {
+        Iterator<Topology> topologies = List.of(createTopology(MEMBERS.subList(0, 1), List.of()), TOPOLOGY)
+                .iterator();
+
+        assertThat(new BacklogWait().waitForMembers(topologies::next, 2, Deadline.NONE))
+                .isSameAs(TOPOLOGY);
+    }
+
+    @Test
+    void waitForMembersCountsNoLeavingNodeAndEndsWithoutAJoin() {
+        Topology topology =
+                createTopology(List.of(MEMBERS.getFirst(), new Member("n2", "n2:1", "z1", "n2", 1, true)), List.of());
+
+        assertThatThrownBy(() -> backlogWait.waitForMembers(() -> topology, 2, Deadline.NONE))
+                .hasMessageContaining("only 1 of 2 nodes have joined");
+        assertThatThrownBy(() -> backlogWait.waitForMembers(() -> topology, 0, Deadline.NONE))
+                .hasMessageContaining("--nodes is 0");
+    }
+
+    @Test
+    void backlogIsALowerBoundWhileAJoiningNodeIsUnreachable() {
+        ClusterStatus status = new ClusterStatus(
+                createTopology(MEMBERS, List.of("n2")), createStatus(0, "n2").nodes());
+
+        assertThatThrownBy(() -> backlogWait.waitForEmptyBacklog(() -> status, 0, Deadline.NONE))
+                .hasMessageContaining("still at least 1 records");
+    }
+
+    private static Topology createTopology(List<Member> members, List<String> joiningNodeIds) {
+        ClusterState cluster = new ClusterState(1, ClusterSettings.DEFAULT, members, List.of(), List.of())
+                .copyWith(copy -> {
+                    copy.isRebalancing = !joiningNodeIds.isEmpty();
+                    copy.version = null;
+                    copy.joiningNodeIds = joiningNodeIds;
+                });
+        return Topology.create(new TopologyDelta("test", 0, 1, cluster, List.of()));
     }
 
     private static ClusterStatus createStatus(long backlogRecords, String unreachableId) {

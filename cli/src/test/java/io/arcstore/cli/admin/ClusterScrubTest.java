@@ -97,15 +97,6 @@ class ClusterScrubTest {
     }
 
     @Test
-    void reportOfSavedFilesOmitsAMemberOfAnEarlierRelease() {
-        failingRequestType = ScrubRequest.class;
-        errorCode = ErrorCode.INVALID_REQUEST;
-
-        assertThat(SavedFileReport.collectFiles(client, createTopology(MEMBERS)).unlistedNodeIds())
-                .isEmpty();
-    }
-
-    @Test
     void threeOfFiveCopiesMustIncludeAVerifiedOne() {
         statusMembers = createMembers("n1", "n2", "n3", "n4", "n5");
         failingRequestType = ScrubRequest.RepairDamage.class;

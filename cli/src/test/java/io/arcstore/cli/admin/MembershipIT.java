@@ -123,7 +123,11 @@ class MembershipIT {
                     ControllerCalls.fetchLatestTopology(client).getCluster();
             cluster.run("node", "remove", "n1", "n2", "n3", "n4").requireFailure(1, "too few nodes");
             cluster.run("node", "replace", "n1", "n9").requireFailure(1, "unknown node n9");
-            assertThat(ControllerCalls.fetchLatestTopology(client).getCluster()).isEqualTo(initialState);
+            // A refusal raises only the epoch, which voids the other copies of its request.
+            assertThat(ControllerCalls.fetchLatestTopology(client)
+                            .getCluster()
+                            .withUpdatedEpoch(initialState.updatedEpoch()))
+                    .isEqualTo(initialState);
             List<String> roots =
                     IntStream.range(0, 200).mapToObj(index -> "users/" + index).toList();
             roots.forEach(root -> client.put(root, "1".getBytes(UTF_8)));
@@ -137,7 +141,7 @@ class MembershipIT {
                             Collections.disjoint(locateArc(client, candidate).owners(), lostIds))
                     .findFirst()
                     .orElseThrow();
-            String leaderId = locateArc(client, root).leader();
+            String leaderId = TestCluster.waitForLeader(client, root);
 
             for (String nodeId : List.of(lostIds.get(0), lostIds.get(1), leaderId)) {
                 cluster.signalNode(nodeId, "KILL");

@@ -3,9 +3,10 @@ package io.arcstore.cli.admin;
 import static io.arcstore.cli.TestCluster.LAUNCHER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Feature;
 import io.arcstore.model.Release;
+import io.arcstore.model.Since;
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import javax.tools.ToolProvider;
 final class NextRelease {
     static final String VERSION = "99.0.0";
     private static final int FORMAT_VERSION = Release.CURRENT.formatVersion() + 1;
-    private static final String SINCE = "@" + Since.class.getName() + "(" + FORMAT_VERSION + ") ";
+    private static final String SINCE = "@" + Since.class.getName() + "(" + Feature.class.getName() + ".NEXT) ";
 
     private final Path directory;
     private final Path sourceDirectory;
@@ -37,6 +38,7 @@ final class NextRelease {
         this.directory = directory;
         this.sourceDirectory = Files.createDirectories(directory.resolve("src"));
         editSource(Release.class, "new Release\\(.*?\\)", "new Release(\"" + VERSION + "\", " + FORMAT_VERSION + ")");
+        editSource(Feature.class, "enum Feature \\{", "$0 NEXT(" + FORMAT_VERSION + "),");
     }
 
     /** Gives {@code variant} a new tag, so that the current release does not know it. */

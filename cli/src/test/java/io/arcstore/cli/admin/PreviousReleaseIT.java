@@ -14,10 +14,12 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Release;
 import io.arcstore.routing.Operation;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -133,6 +135,10 @@ class PreviousReleaseIT {
         cluster.run("cluster", "wait").requireSuccess();
         assertUpgradedNodes("n1", "n2");
         cluster.run("cluster", "finalize-upgrade").requireFailure(1, "node n3 runs release");
+        // Release 0.3.1 would skip the selection, and return every document.
+        cluster.run("read", "sellers/current/orders", "--count").requireFailure(1, "a count", "finalize-upgrade");
+        cluster.run("scan", "sellers/*/orders/*").requireFailure(1, "a scan", "finalize-upgrade");
+        cluster.run("get-many", "sellers/current/orders/1").requireSuccess();
         cluster.restartNodes(LAUNCHER, "n3", "n4");
         assertUpgradedNodes(ALL_NODES);
     }
@@ -148,17 +154,47 @@ class PreviousReleaseIT {
 
     private void finalizeUpgrade() throws IOException {
         assertThat(cluster.run("status", "--json").requireSuccess()).containsPattern("\"is_upgrade_pending\" ?: ?true");
-        if (runPrevious("--version").requireSuccess().contains("0.2.0")) {
-            cluster.run("token", "create", "prometheus", "--role=metrics")
-                    .requireFailure(1, "cluster finalize-upgrade");
-        }
         assertThat(countLoggedOutcomesAfterRefusal()).isPositive();
+        assertNewOperationsAreRefusedByName();
         cluster.run("cluster", "finalize-upgrade").requireSuccess();
-        assertThat(countLoggedOutcomesAfterRefusal()).isPositive();
+        cluster.run("read", "sellers/current/orders", "--count").requireSuccess();
+        assertThat(incrementCounters()).isOne();
+        assertThat(countLoggedOutcomesAfterRefusal()).isZero();
         cluster.run("token", "create", "prometheus", "--role=metrics").requireSuccess();
         assertThat(runPrevious("token", "list").requireSuccess()).contains("application");
         cluster.restartNodes(LAUNCHER, "n1", "n2");
         assertUpgradedNodes(ALL_NODES);
+        assertThat(incrementCounters()).isEqualTo(2);
+    }
+
+    private void assertNewOperationsAreRefusedByName() throws IOException {
+        assertThat(catchThrowable(this::incrementCounters)).hasMessageContaining("a transaction needs a feature");
+        cluster.run("token", "create", "temporary", "--role=read", "--expires-in=1h")
+                .requireFailure(1, "an expiry time needs a feature");
+        cluster.run("increment", "users/1/visits", "/count").requireFailure(1, "'increment' needs a feature");
+        cluster.run("delete", "users/1/visits", "--if", "[{\"field\":\"/n\",\"op\":\"exists\"}]")
+                .requireFailure(1, "'if' needs a feature");
+        try (GatewayClient gateway = new GatewayClient(
+                "http://" + ports.getAddress(0), cluster.getFile().token())) {
+            HttpResponse<String> refusal = gateway.sendRequest(
+                    "POST",
+                    "/v1/batch",
+                    "{\"operations\":[{\"op\":\"get\",\"coordinate\":\"users/1\",\"if_exists\":true}]}");
+            assertThat(refusal.statusCode()).isEqualTo(400);
+            assertThat(refusal.body()).contains("'get' and 'if_exists' needs a feature");
+        }
+    }
+
+    /** Runs one transaction over the roots of the gateways and many others, whose arcs must all log change sets. Returns its first sum. */
+    private int incrementCounters() throws IOException {
+        List<Operation> increments = Stream.concat(
+                        Stream.of("sellers/previous", "sellers/current", "shoppers/previous", "shoppers/current"),
+                        IntStream.range(0, 96).mapToObj(userId -> "users/" + userId))
+                .map(root -> Operation.increment(root + "/visits", "/count", 1).createIfAbsent())
+                .toList();
+        try (ArcstoreClient client = cluster.connect()) {
+            return client.executeTransaction(increments).getCounterValue(0).intValueExact();
+        }
     }
 
     private long countLoggedOutcomesAfterRefusal() throws IOException {

@@ -2,7 +2,6 @@ package io.arcstore.cli.admin;
 
 import static io.arcstore.cli.TestCluster.LAUNCHER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.arcstore.cli.CommandResult;
@@ -60,7 +59,7 @@ class RollingUpgradeIT {
     void startCluster() throws IOException {
         nextLauncher = new NextRelease(directory.resolve("next"))
                 .replaceVariant(PeerMessage.StatusQuery.class)
-                .replaceVariant(Command.BeginTransaction.class)
+                .replaceVariant(Command.BeginComparison.class)
                 .addStoredField(AccessToken.class)
                 .addIgnorableField(Request.Read.class)
                 .addIgnorableField(Scan.class)
@@ -112,6 +111,7 @@ class RollingUpgradeIT {
 
             cluster.restartNodes(nextLauncher, "n1", "n2", "n3");
             runNext("cluster", "finalize-upgrade").requireSuccess();
+            runNext("cluster", "scrub").requireSuccess();
             client.deleteSubtree(SPLIT_ROOT);
             String newToken = runNext("token", "create", "new", "--role=read")
                     .requireSuccess()
@@ -139,7 +139,9 @@ class RollingUpgradeIT {
     private void assertNewFormatsAreRefused() {
         assertThat(cluster.run("status").requireSuccess()).contains(NextRelease.VERSION, FINALIZE_HINT);
         runNext("token", "create", "new", "--role=read").requireFailure(1, FINALIZE_HINT);
-        assertThatThrownBy(() -> client.deleteSubtree(SPLIT_ROOT)).hasMessageContaining(FINALIZE_HINT);
+        CommandResult scrub = runNext("cluster", "scrub");
+        assertThat(scrub.exitCode()).isOne();
+        assertThat(scrub.output()).contains(FINALIZE_HINT);
     }
 
     private void assertPreviousReleaseIsRefused() throws IOException {

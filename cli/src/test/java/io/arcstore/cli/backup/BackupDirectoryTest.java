@@ -29,7 +29,9 @@ class BackupDirectoryTest {
             2,
             2,
             1L << 60,
-            true);
+            true,
+            false,
+            List.of());
 
     @TempDir
     private Path temporaryDirectory;
@@ -84,7 +86,7 @@ class BackupDirectoryTest {
 
     @Test
     void laterFormatVersionIsRefused() throws IOException {
-        Path manifestFile = Files.writeString(backup.path().resolve("manifest.json"), "{\"format_version\": 2}");
+        Path manifestFile = Files.writeString(backup.path().resolve("manifest.json"), "{\"format_version\": 3}");
         Files.writeString(backup.path().resolve("SHA256SUMS"), BackupDirectory.syncFile(manifestFile));
         assertThatThrownBy(() -> backup.verifyBackup(1)).hasMessageContaining("format_version");
     }

@@ -31,7 +31,7 @@ class PartCopyTest {
                         ? topology
                         : Response.ErrorResponse.of(ErrorCode.INVALID_REQUEST, "node 'n4' is not a member"));
         CapturedArc arc = new CapturedArc(
-                topology.getArcIndex().findOverlapping(Interval.ALL).getFirst(), 1, 1, "n4");
+                topology.getArcIndex().findOverlapping(Interval.ALL).getFirst(), 1, 1, "n4", List.of(), false);
         assertThatThrownBy(() ->
                         new PartCopy(client, Interval.ALL, List.of(arc), _ -> {}).writeFile(directory.resolve("part")))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);

@@ -5,15 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.TestCluster;
+import io.arcstore.client.Addresses;
+import io.arcstore.client.options.ClusterFile;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ProcessEnvironmentIT {
+    private static final int MAX_OPEN_FILES = 1024;
+
     @TempDir
     Path directory;
 
@@ -38,6 +47,37 @@ class ProcessEnvironmentIT {
                             .split("\0", -1))
                     .filteredOn(variable -> variable.matches("(LANGUAGE|TZ)=.*"))
                     .containsExactly("TZ=Europe/Berlin");
+        }
+    }
+
+    @Test
+    void idleConnectionsLeaveDescriptorsForFilesAndOtherClients() throws IOException {
+        List<Socket> idleSockets = new ArrayList<>();
+        try (TestCluster cluster = TestCluster.start(directory, 1)) {
+            cluster.run("cluster", "stop").requireSuccess();
+            ProcessBuilder start = cluster.createBuilder(TestCluster.LAUNCHER, "cluster", "start");
+            start.command().addAll(0, List.of("bash", "-c", "ulimit -n " + MAX_OPEN_FILES + " && exec \"$@\"", "bash"));
+            CommandResult.run(start).requireSuccess();
+            ClusterFile.Node node = cluster.getNode("n1");
+            URI gateway = URI.create(cluster.getFile().gateway());
+
+            for (InetSocketAddress address : List.of(
+                    Addresses.resolveAddress(node.address()),
+                    new InetSocketAddress(gateway.getHost(), gateway.getPort()))) {
+                for (int index = 0; index < MAX_OPEN_FILES + 76; index++) {
+                    idleSockets.add(new Socket(address.getAddress(), address.getPort()));
+                }
+            }
+
+            URLConnection health = gateway.resolve("/health").toURL().openConnection();
+            health.setReadTimeout(60_000);
+            health.getInputStream().close();
+            cluster.run("put", "users/1", "1").requireSuccess();
+            assertThat(cluster.readLog("n1") + cluster.readLog("gateway")).doesNotContain("Too many open files");
+        } finally {
+            for (Socket socket : idleSockets) {
+                socket.close();
+            }
         }
     }
 

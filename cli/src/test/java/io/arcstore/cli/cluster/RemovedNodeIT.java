@@ -2,11 +2,14 @@ package io.arcstore.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.TestCluster;
+import io.arcstore.client.options.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +32,34 @@ class RemovedNodeIT {
             assertThat(cluster.readLog("n4")).doesNotContain("Delete").contains("Keep [" + savedDirectory);
             assertThat(cluster.readLog("n5")).doesNotContain("Delete").contains("Keep [" + quarantine);
             assertThat(cluster.readLog("n6")).contains("to free its space");
+        }
+    }
+
+    @Test
+    void nodeThatWasRemovedWhileItWasDownNamesItsSavedFilesAtItsStart(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, 4)) {
+            Path savedDirectory = createDirectory(cluster, "n4", "saved");
+            ClusterFile.Node node = cluster.getNode("n4");
+            cluster.stopNode("n4", "KILL");
+            cluster.run("node", "remove", "n4").requireSuccess();
+
+            CommandResult start = CommandResult.run(
+                    Map.of("ARCSTORE_TOKEN", cluster.getFile().token()),
+                    List.of(
+                            "node",
+                            "run",
+                            "--id",
+                            "n4",
+                            "--memory",
+                            "512m",
+                            "--address",
+                            node.address(),
+                            "--data-directory",
+                            node.dataDirectory(),
+                            "--seeds",
+                            cluster.getNode("n1").address()));
+
+            start.requireFailure(1, "n4 was removed", "Keep [" + savedDirectory);
         }
     }
 

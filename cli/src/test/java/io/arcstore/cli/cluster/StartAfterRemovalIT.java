@@ -2,7 +2,9 @@ package io.arcstore.cli.cluster;
 
 import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.TestCluster;
+import io.arcstore.client.options.ClusterFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -49,6 +51,27 @@ class StartAfterRemovalIT {
             }
             cluster.run("cluster", "start").requireSuccess();
             cluster.run("put", "users/1", "1").requireSuccess();
+        }
+    }
+
+    /** Without their process ids, the command asks no node directly, which has the effect of nodes that answer late. */
+    @Test
+    void additionReusesNoRemovedIdIfOnlyTheControllerAnswers(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory, 2, "--replication-factor=1")) {
+            ProcessHandle removed =
+                    ProcessHandle.of(cluster.getNode("n2").pid()).orElseThrow();
+            cluster.run("node", "remove", "n2").requireSuccess();
+            TestCluster.waitUntil("n2 exits", () -> Processes.hasExited(removed));
+            cluster.run("cluster", "start").requireSuccess();
+            Path file = directory.resolve(ClusterFile.FILE_NAME);
+            String content = Files.readString(file);
+            Files.writeString(file, content.replaceAll("\"pid\":\\d+", "\"pid\":" + removed.pid()));
+
+            try {
+                cluster.run("cluster", "add", "--dry-run").requireSuccess();
+            } finally {
+                Files.writeString(file, content);
+            }
         }
     }
 }

@@ -12,12 +12,9 @@ import java.net.http.HttpResponse;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Calls the gateway of a local cluster with its token. */
+/** Calls the gateway or a node of a local cluster with a token. */
 public final class GatewayClient implements AutoCloseable {
-    private final HttpClient http = HttpClient.newBuilder()
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .version(HttpClient.Version.HTTP_1_1)
-            .build();
+    private final HttpClient http;
     private final String url;
     private final String token;
 
@@ -26,6 +23,13 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     public GatewayClient(String url, String token) {
+        this(url, token, HttpClient.newBuilder());
+    }
+
+    public GatewayClient(String url, String token, HttpClient.Builder builder) {
+        this.http = builder.proxy(HttpClient.Builder.NO_PROXY)
+                .version(HttpClient.Version.HTTP_1_1)
+                .build();
         this.url = url;
         this.token = token;
     }

@@ -2,18 +2,17 @@ package io.arcstore.cli.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.protocol.Request;
 import io.arcstore.routing.ExportPage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,13 +26,23 @@ class ReleasedDataIT {
     private Path directory;
 
     @ParameterizedTest
-    @CsvSource({"0.1.0,stopped", "0.1.0,killed", "0.2.0,stopped", "0.2.0,killed", "0.3.0,stopped", "0.3.0,killed"})
+    @CsvSource({
+        "0.1.0,stopped",
+        "0.1.0,killed",
+        "0.2.0,stopped",
+        "0.2.0,killed",
+        "0.3.0,stopped",
+        "0.3.0,killed",
+        "0.3.1,stopped",
+        "0.3.1,killed"
+    })
     void dataDirectoriesOpenWholeAndSurviveACrashAfterTheUpgrade(String version, String clusterName) throws Exception {
         extractFixture(version);
         try (TestCluster cluster = TestCluster.startExisting(directory.resolve(clusterName));
                 GatewayClient gateway = new GatewayClient(cluster.getFile())) {
             assertRecordedAnswers(cluster, gateway);
-
+            cluster.run("cluster", "scrub").requireSuccess();
+            assertThat(cluster.run("status").requireSuccess()).contains("finalize-upgrade");
             for (String nodeId : List.of("n1", "n2", "n3")) {
                 cluster.signalNode(nodeId, "KILL");
             }
@@ -41,6 +50,8 @@ class ReleasedDataIT {
             assertRecordedAnswers(cluster, gateway);
 
             assertSplitRootTakesWrites(gateway, "sellers/1", 3);
+            cluster.run("cluster", "finalize-upgrade").requireSuccess();
+            assertThat(cluster.run("status").requireSuccess()).doesNotContain("finalize-upgrade");
             assertSplitRootTakesWrites(gateway, "sellers/2", 5);
         }
         try (Stream<Path> paths = Files.walk(directory)) {
@@ -49,7 +60,7 @@ class ReleasedDataIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.3.1"})
     void backupRestoresWhole(String version) throws Exception {
         extractFixture(version);
         try (TestCluster cluster = TestCluster.start(directory.resolve("restored"), 1)) {
@@ -59,26 +70,38 @@ class ReleasedDataIT {
         }
     }
 
-    @Test
-    void recoveryFinalizesTheUpgradeOnlyOnRequest() throws Exception {
+    /** Release 0.3.1 runs on the data of 0.3.0, and so is not finalized. */
+    @ParameterizedTest
+    @EnabledIfSystemProperty(named = "arcstore.previousLaunchers", matches = ".+")
+    @ValueSource(booleans = {true, false})
+    void rollingUpgradeOfAnUnfinalizedClusterIsRefusedUntilEitherStepIsTaken(boolean stopsAllNodes) throws Exception {
+        Path previousLauncher = Path.of(System.getProperty("arcstore.previousLaunchers"));
         extractFixture("0.3.0");
-        try (TestCluster cluster = TestCluster.startExisting(directory.resolve("stopped"));
-                GatewayClient gateway = new GatewayClient(cluster.getFile());
-                ArcstoreClient client = cluster.connect()) {
-            cluster.signalNode("n3", "KILL");
+        try (TestCluster cluster = TestCluster.startExisting(previousLauncher, directory.resolve("stopped"));
+                GatewayClient gateway = new GatewayClient(cluster.getFile())) {
+            cluster.run("cluster", "add").requireFailure(1, "cannot join it; run release 0.3.1 on every node");
+            cluster.stopNode("n1", "TERM");
+            cluster.run("cluster", "start-node", "n1")
+                    .requireFailure(1, "cannot run beside node n2", "finalize-upgrade", "stop all nodes");
 
-            cluster.run("cluster", "recover", "--lost", "n3").requireFailure(1, "add --finalize-upgrade");
-            assertThat(client.callNode("n1", new Request.DeclareNodesLost(List.of("n3")), Duration.ofSeconds(10)))
-                    .asString()
-                    .contains("add --finalize-upgrade");
-            assertThat(client.getStatus().isUpgradePending()).isTrue();
+            if (stopsAllNodes) {
+                cluster.signalNode("n2", "KILL");
+                cluster.signalNode("n3", "KILL");
+                cluster.run("cluster", "start").requireSuccess();
+                cluster.stopNode("n1", "KILL");
+                CommandResult.run(cluster.createBuilder(previousLauncher, "cluster", "start-node", "n1"))
+                        .requireFailure(1, "run this node on the newer release");
+                cluster.run("cluster", "start-node", "n1").requireSuccess();
+            } else {
+                CommandResult.run(cluster.createBuilder(previousLauncher, "cluster", "start-node", "n1"))
+                        .requireSuccess();
+                CommandResult.run(cluster.createBuilder(previousLauncher, "cluster", "finalize-upgrade"))
+                        .requireSuccess();
+                cluster.restartNodes(TestCluster.LAUNCHER, "n1", "n2", "n3");
+            }
 
-            cluster.run("cluster", "recover", "--lost", "n3", "--finalize-upgrade")
-                    .requireSuccess();
-
-            assertThat(client.getStatus().isUpgradePending()).isFalse();
-            assertThat(cluster.run("export").requireSuccess()).isEqualTo(readText("export.jsonl"));
-            assertSplitRootTakesWrites(gateway, "sellers/1", 3);
+            cluster.run("cluster", "finalize-upgrade").requireSuccess();
+            assertRecordedAnswers(cluster, gateway);
         }
     }
 

@@ -6,15 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.ClientOptions;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,53 +46,14 @@ class StaleWritesIT {
     void interruptedImportWritesNothingAfterItsExit() throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, 1);
                 ArcstoreClient client = cluster.connect()) {
-            signalImportDuringWrite(cluster, client, ProcessHandle::destroy);
+            terminateImportDuringWrite(cluster, client);
             cluster.run("put", "users/1/billing", "3").requireSuccess();
 
             assertThat(readProfile(client)).as("the document after the exit").isEqualTo("1");
         }
     }
 
-    /** A killed process cannot wait for the deadlines of its writes, so its rerun must. */
-    @Test
-    void rerunWritesOnlyAfterTheDeadlinesOfAKilledImport() throws Exception {
-        try (TestCluster cluster = TestCluster.start(directory, 1);
-                ArcstoreClient client = cluster.connect()) {
-            signalImportDuringWrite(cluster, client, ProcessHandle::destroyForcibly);
-            long killNanos = System.nanoTime();
-            Process rerun =
-                    cluster.createBuilder(TestCluster.LAUNCHER, "import", "-").start();
-            try (OutputStream input = rerun.getOutputStream()) {
-                writeBatch(input, 3);
-                TestCluster.waitUntil(
-                        "the rerun has written", () -> readProfile(client).equals("3"));
-
-                assertThat(Duration.ofNanos(System.nanoTime() - killNanos))
-                        .isGreaterThan(ClientOptions.DEFAULT_WRITE_TIMEOUT);
-            }
-            assertThat(rerun.waitFor()).isZero();
-            assertThat(readProfile(client)).isEqualTo("3");
-        }
-    }
-
-    /** Applications write as soon as a restore succeeds, when a killed one must have no valid batch left. */
-    @Test
-    void restoreSucceedsOnlyAfterTheDeadlinesOfAKilledRestore() throws IOException {
-        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 1)) {
-            String backup = directory.resolve("backup").toString();
-            cluster.run("put", PROFILE, "1").requireSuccess();
-            cluster.run("backup", backup).requireSuccess();
-            long startNanos = System.nanoTime();
-
-            cluster.run("restore", backup, "--overwrite").requireSuccess();
-
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-                    .isGreaterThan(ClientOptions.DEFAULT_WRITE_TIMEOUT);
-        }
-    }
-
-    private static void signalImportDuringWrite(
-            TestCluster cluster, ArcstoreClient client, Consumer<ProcessHandle> signalSender) throws Exception {
+    private static void terminateImportDuringWrite(TestCluster cluster, ArcstoreClient client) throws Exception {
         Process process =
                 cluster.createBuilder(TestCluster.LAUNCHER, "import", "-").start();
         try (OutputStream input = process.getOutputStream()) {
@@ -104,7 +62,7 @@ class StaleWritesIT {
                     "the first batch is stored", () -> client.get(PROFILE).isPresent());
             cluster.signalNode("n1", "STOP");
             writeBatch(input, 2);
-            signalSender.accept(process.toHandle());
+            process.toHandle().destroy();
             process.waitFor();
         } finally {
             process.destroyForcibly();

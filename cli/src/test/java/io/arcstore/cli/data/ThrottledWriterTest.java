@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.cli.cluster.Polling;
 import io.arcstore.routing.Operation;
+import io.arcstore.server.bulk.ThrottledWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

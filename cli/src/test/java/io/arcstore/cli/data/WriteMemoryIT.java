@@ -8,15 +8,19 @@ import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
+import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.routing.Operation;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,11 +86,9 @@ class WriteMemoryIT {
             }
         }
 
-        IntStream.range(0, rootCount)
-                .mapToObj(root -> client.batchAsync(
-                        createBatch(4, index -> Operation.patch("large/" + root + "/" + index, SMALL_PATCH))))
-                .toList()
-                .forEach(CompletableFuture::join);
+        commitBatches(IntStream.range(0, rootCount)
+                .mapToObj(root -> createBatch(4, index -> Operation.patch("large/" + root + "/" + index, SMALL_PATCH)))
+                .toList());
 
         IntStream.range(0, rootCount).forEach(root -> assertPatched("large/" + root + "/3"));
         assertThatThrownBy(() -> client.batch(createBatch(
@@ -138,6 +140,39 @@ class WriteMemoryIT {
                         .getFirst()
                         .documents())
                 .isEmpty();
+    }
+
+    /**
+     * Sends {@code batches} concurrently, and then those refused with OVERLOADED again, in at most one round per batch. A leader
+     * evaluates few large writes at a time, and refuses those that wait for seconds, as they do on a busy machine.
+     */
+    private static void commitBatches(List<List<Operation>> batches) {
+        List<List<Operation>> pendingBatches = batches;
+        for (int round = 0; round < batches.size() && !pendingBatches.isEmpty(); round++) {
+            pendingBatches = sendBatches(pendingBatches);
+        }
+        assertThat(pendingBatches.size())
+                .as("batches refused with OVERLOADED in all %d rounds", batches.size())
+                .isZero();
+    }
+
+    /** Sends {@code batches} concurrently, and returns those refused with OVERLOADED. Any other error is thrown. */
+    private static List<List<Operation>> sendBatches(List<List<Operation>> batches) {
+        List<CompletableFuture<Long>> replies =
+                batches.stream().map(client::batchAsync).toList();
+        List<List<Operation>> refusedBatches = new ArrayList<>();
+        for (int index = 0; index < batches.size(); index++) {
+            try {
+                replies.get(index).join();
+            } catch (CompletionException failure) {
+                if (!(failure.getCause() instanceof ArcstoreException refusal)
+                        || refusal.getCode() != ErrorCode.OVERLOADED) {
+                    throw failure;
+                }
+                refusedBatches.add(batches.get(index));
+            }
+        }
+        return refusedBatches;
     }
 
     private static void splitRoot(String root, IntStream boundaries) {

@@ -22,8 +22,8 @@ class ConnectionLoggingTest {
 
     private static String captureLog(RuntimeException failure) {
         EmbeddedChannel channel = new EmbeddedChannel();
-        new HttpService<>(null, Duration.ofSeconds(10), 1 << 20, 1, Runnable::run)
-                .createHandlers(channel)
+        new HttpService(Duration.ofSeconds(10), 1 << 20, 1, Runnable::run)
+                .createHandlers(channel, null)
                 .forEach(channel.pipeline()::addLast);
         ByteArrayOutputStream log = new ByteArrayOutputStream();
         PrintStream standardError = System.err;

@@ -7,14 +7,19 @@ import io.arcstore.cli.TestCluster;
 import io.arcstore.cli.data.GatewayClient;
 import io.arcstore.cli.memory.DocumentApi.DocumentDigest;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClientTls;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.model.Limits;
 import io.arcstore.routing.Operation;
 import io.arcstore.routing.Subring;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -34,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Concurrent valid requests at the documented limits, against nodes with the smallest {@code --memory}. The properties
  * {@code arcstore.seed}, {@code arcstore.rounds}, {@code arcstore.readersPerRoot} and {@code arcstore.memoryMebibytes} vary the run.
+ * With {@code arcstore.nodeHttp}, most requests use the HTTP API of the nodes.
  */
 class WorstCaseRequestsIT {
     private static final long SEED = Long.getLong("arcstore.seed", 1);
@@ -51,6 +57,7 @@ class WorstCaseRequestsIT {
     private final List<DocumentApi> apis = new ArrayList<>();
     private final List<CheckedRoot> roots = new ArrayList<>();
     private TestCluster cluster;
+    private final List<GatewayClient> nodeClients = new ArrayList<>();
     private GatewayClient gateway;
     private CheckedRoot smallRoot;
 
@@ -59,6 +66,9 @@ class WorstCaseRequestsIT {
         cluster = TestCluster.start(directory, 3, "--memory=" + MEMORY_MEBIBYTES + "m", "--tls");
         gateway = new GatewayClient(cluster.getFile());
         apis.add(new DocumentApi.HttpApi(gateway));
+        if (Boolean.getBoolean("arcstore.nodeHttp")) {
+            addNodeApis(directory.resolve(ClusterFile.CERTIFICATES_DIRECTORY).resolve("ca.crt"));
+        }
         for (int index = 0; index < CLIENT_COUNT; index++) {
             clients.add(cluster.connect());
             apis.add(new DocumentApi.JavaApi(clients.getLast()));
@@ -67,10 +77,23 @@ class WorstCaseRequestsIT {
         putEmptyObjects(smallRoot, 0, 10);
     }
 
+    private void addNodeApis(Path caFile) throws IOException {
+        JdkSslContext tls = (JdkSslContext)
+                ClientTls.createBuilder(caFile).sslProvider(SslProvider.JDK).build();
+        for (String address : cluster.getFile().seeds()) {
+            nodeClients.add(new GatewayClient(
+                    "https://" + address,
+                    cluster.getFile().token(),
+                    HttpClient.newBuilder().sslContext(tls.context())));
+            apis.addAll(Collections.nCopies(CLIENT_COUNT, new DocumentApi.HttpApi(nodeClients.getLast())));
+        }
+    }
+
     @AfterEach
     void stopCluster() throws IOException {
         executor.shutdownNow();
         clients.forEach(ArcstoreClient::close);
+        nodeClients.forEach(GatewayClient::close);
         gateway.close();
         cluster.close();
     }

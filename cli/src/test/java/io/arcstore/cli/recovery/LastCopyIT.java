@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
@@ -36,6 +37,9 @@ class LastCopyIT {
     private static final String LAST_ORDER = ORDERS + "/" + (ORDER_COUNT - 1);
     private static final List<String> NODE_IDS = List.of("n1", "n2", "n3");
     private static final int BLOCK_BYTES = 4096;
+
+    /** Also before the finalization, the leader resolves a smaller patch, whose replay then reads no document. */
+    private static final String LARGE_PATCH = "{\"note\":\"" + "x".repeat(1 << 16) + "\"}";
 
     /** The writes of this many MiB exceed the retained log of a test node. */
     private static final int PADDING_MIB = 64;
@@ -62,7 +66,7 @@ class LastCopyIT {
             deleteStores(cluster, "n2");
             startNodes(cluster);
 
-            acceptLossAndImportSavedFiles(cluster, "n3");
+            acceptLossAndApplySavedFiles(cluster, "n3");
         }
     }
 
@@ -88,7 +92,7 @@ class LastCopyIT {
             cluster.signalNode("n3", "TERM");
             cluster.run("cluster", "start-node", "n3").requireSuccess();
 
-            acceptLossAndImportSavedFiles(cluster, "n3");
+            acceptLossAndApplySavedFiles(cluster, "n3");
         }
     }
 
@@ -131,14 +135,31 @@ class LastCopyIT {
     }
 
     @Test
-    void acceptedLossReportsTheWritesThatItCannotDecide() throws IOException {
+    void acceptedLossKeepsAReplayedPatchOfTheDamagedDocument() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3)) {
             storeOrders(cluster);
             cluster.run("cluster", "stop").requireSuccess();
             cluster.run("cluster", "start").requireSuccess();
-            // The leader resolves a smaller patch, whose replay then reads no document.
-            String patch = "{\"note\":\"" + "x".repeat(1 << 16) + "\"}";
-            cluster.run("patch", DAMAGED_ORDER, patch).requireSuccess();
+            cluster.run("patch", DAMAGED_ORDER, LARGE_PATCH).requireSuccess();
+            crashAndDamageNodes(cluster);
+
+            assertThat(cluster.run("cluster", "scrub", "--accept-loss").requireSuccess())
+                    .doesNotContain("could not be decided");
+
+            assertThat(exportDocuments(cluster)).containsEntry(DAMAGED_ORDER, LARGE_PATCH);
+        }
+    }
+
+    /** Before the finalization, the log holds requests, which their replay evaluates. */
+    @Test
+    @EnabledIfSystemProperty(named = "arcstore.previousLaunchers", matches = ".+")
+    void acceptedLossReportsTheWritesThatItCannotDecide() throws IOException {
+        Path previousLauncher = Path.of(System.getProperty("arcstore.previousLaunchers"));
+        try (TestCluster cluster = TestCluster.startWithLauncher(previousLauncher, directory.resolve("cluster"), 3)) {
+            storeOrders(cluster);
+            cluster.run("cluster", "stop").requireSuccess();
+            cluster.run("cluster", "start").requireSuccess();
+            cluster.run("patch", DAMAGED_ORDER, LARGE_PATCH).requireSuccess();
             crashAndDamageNodes(cluster);
 
             assertThat(cluster.run("cluster", "scrub", "--accept-loss").requireSuccess())
@@ -172,7 +193,7 @@ class LastCopyIT {
             String output =
                     cluster.run("cluster", "recover", "--accept-log-loss").requireSuccess();
 
-            importSavedFiles(cluster, "n1", output);
+            applySavedFiles(cluster, "n1", output);
         }
     }
 
@@ -249,17 +270,21 @@ class LastCopyIT {
         }
     }
 
-    private void acceptLossAndImportSavedFiles(TestCluster cluster, String savingNodeId) throws IOException {
+    private void acceptLossAndApplySavedFiles(TestCluster cluster, String savingNodeId) throws IOException {
         String output = cluster.run("cluster", "scrub", "--accept-loss").requireSuccess();
 
         assertThat(exportDocuments(cluster)).doesNotContainKey(DAMAGED_ORDER);
-        importSavedFiles(cluster, savingNodeId, output);
+        applySavedFiles(cluster, savingNodeId, output);
     }
 
-    private void importSavedFiles(TestCluster cluster, String nodeId, String output) throws IOException {
+    private void applySavedFiles(TestCluster cluster, String nodeId, String output) throws IOException {
         for (Path file : listFiles(getDataDirectory(cluster, nodeId).resolve("saved"), ".jsonl")) {
             assertThat(output).contains(Files.readAllLines(file).size() + " on " + nodeId + " in " + file);
-            cluster.run("import", file.toString()).requireSuccess();
+            String differences =
+                    cluster.getDirectory().resolve("differences.jsonl").toString();
+            cluster.run("saved", "compare", file.toString(), "--output", differences)
+                    .requireSuccess();
+            cluster.run("saved", "apply", differences).requireSuccess();
         }
         assertThat(exportDocuments(cluster)).isEqualTo(expectedDocuments);
     }

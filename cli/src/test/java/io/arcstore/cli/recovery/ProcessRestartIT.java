@@ -8,6 +8,7 @@ import io.arcstore.client.ArcstoreClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +19,7 @@ class ProcessRestartIT {
     @Test
     void restartedMajorityServesByItselfUnlessItsDisksAreOld() throws Exception {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3)) {
+            RecoveryFixture.waitUntilNodesVote(cluster, List.of("n1", "n2", "n3"));
             cluster.signalNode("n3", "KILL");
             cluster.signalNode("n2", "TERM");
             Path dataDirectory = Path.of(cluster.getNode("n2").dataDirectory());
@@ -30,8 +32,7 @@ class ProcessRestartIT {
             putDocument(cluster, "1");
 
             waitUntilEveryArcServes(cluster);
-            cluster.signalNode("n1", "KILL");
-            cluster.signalNode("n2", "KILL");
+            SyncedKill.killNodes(cluster, List.of("n1", "n2"));
             startNodes(cluster, "n1", "n2");
             putDocument(cluster, "2");
 

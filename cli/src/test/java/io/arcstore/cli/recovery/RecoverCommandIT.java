@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,8 +38,7 @@ class RecoverCommandIT {
                     .owners()
                     .getFirst();
             List<String> survivingRoots = roots.stream()
-                    .filter(root ->
-                            !client.locate(root).arcs().getFirst().leader().equals(lostId))
+                    .filter(root -> !TestCluster.waitForLeader(client, root).equals(lostId))
                     .toList();
             cluster.signalNode(lostId, "KILL");
             Files.move(Path.of(cluster.getNode(lostId).dataDirectory()), directory.resolve("lost-disk"));
@@ -55,6 +55,34 @@ class RecoverCommandIT {
             roots.forEach(root -> client.put(root, "2".getBytes(UTF_8)));
             cluster.run("node", "remove", lostId).requireSuccess();
             assertThat(roots).allMatch(root -> client.get(root).isPresent());
+        }
+    }
+
+    @Test
+    void adviceAfterTheLossOfAZoneWorksAndAReturningNodeQuarantinesItsStores() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, "--zones=3")) {
+            cluster.run("put", "users/1", "1").requireSuccess();
+            String clusterId = Objects.requireNonNull(cluster.getFile().clusterId());
+            for (String nodeId : List.of("n2", "n3")) {
+                cluster.signalNode(nodeId, "KILL");
+                Files.delete(TestCluster.getWatermarkFile(clusterId, nodeId));
+            }
+            cluster.run("cluster", "start-node", "n2").requireSuccess();
+
+            assertThat(cluster.run("cluster", "recover", "--lost", "n3").requireSuccess())
+                    .contains(
+                            "start new nodes to replace the lost ones (1 in zone z3), and then run 'arcstore node remove n3'");
+
+            Path lostDirectory = Path.of(cluster.getNode("n3").dataDirectory());
+            cluster.run("cluster", "start-node", "n3").requireSuccess();
+            cluster.run("cluster", "wait").requireSuccess();
+            assertThat(lostDirectory).isDirectoryContaining("glob:**/quarantine-*");
+            assertThat(cluster.readLog("n3")).containsOnlyOnce("has continued the cluster without this node");
+
+            cluster.signalNode("n3", "KILL");
+            cluster.run("cluster", "add", "--zone", "z3").requireSuccess();
+            cluster.run("node", "remove", "n3").requireSuccess();
+            assertThat(cluster.run("get", "users/1").requireSuccess()).contains("1");
         }
     }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.cli.TestCluster;
+import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.ClusterStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +47,22 @@ final class RecoveryFixture {
     static void stopNodes(TestCluster cluster, String signal) throws IOException {
         for (var node : cluster.getFile().nodes()) {
             cluster.signalNode(node.id(), signal);
+        }
+    }
+
+    /** Waits until each of {@code nodeIds} votes in every arc. A restarted node does not, until a leader has admitted it. */
+    static void waitUntilNodesVote(TestCluster cluster, List<String> nodeIds) throws IOException {
+        try (ArcstoreClient client = cluster.connect()) {
+            TestCluster.waitUntil("the nodes " + nodeIds + " vote in every arc", () -> {
+                ClusterStatus status = client.getStatus();
+                long arcCount = status.nodes().stream()
+                        .flatMap(node -> node.getReplicas().stream())
+                        .filter(replica -> replica.liveVoters().containsAll(nodeIds))
+                        .map(replica -> replica.arc().id())
+                        .distinct()
+                        .count();
+                return arcCount == status.topology().getPlacements().size();
+            });
         }
     }
 

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.ArcstoreException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,21 +38,17 @@ class RolledBackMachinesIT {
             writeRoots(cluster, "new", ROOT_COUNT);
             cluster.run("delete", "users/0").requireSuccess();
             String expectedExport = cluster.run("export").requireSuccess();
+            waitUntilReplicasAreEqual(cluster);
 
             cluster.signalNode("n3", "STOP");
             killAndRestoreDisks(cluster, MAJORITY);
             for (String nodeId : MAJORITY) {
-                // Unlike cp, a snapshot of a machine preserves the start marker. The fingerprint 0 matches any.
-                ByteBuffer watermark = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(nodeId + ".watermark")));
-                watermark.putLong(FINGERPRINT_OFFSET, 0);
-                Files.write(TestCluster.getWatermarkFile(clusterId, nodeId), watermark.array());
+                restoreWatermark(clusterId, nodeId);
             }
             startNodes(cluster, MAJORITY);
             writeRoots(cluster, "forked", ROOT_COUNT / 2);
             for (String nodeId : MAJORITY) {
-                assertThat(cluster.readLog(nodeId).lines().filter(line -> line.contains("Recovered")))
-                        .last()
-                        .asString()
+                assertThat(getLastRecoveryLine(cluster, nodeId))
                         .as("the watermark does not reveal the rollback")
                         .contains("The log is current");
             }
@@ -60,6 +59,42 @@ class RolledBackMachinesIT {
             }
             cluster.run("cluster", "wait").requireSuccess();
             assertThat(cluster.run("export").requireSuccess()).isEqualTo(expectedExport);
+        }
+    }
+
+    @Test
+    void writesThatOneMachineSnapshotHasLostAreSavedAndCanBeApplied() throws IOException {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3)) {
+            String clusterId = writeRoots(cluster, "old", ROOT_COUNT);
+            killVoters(cluster, MAJORITY);
+            copyDisk(cluster, "n2");
+            Files.copy(TestCluster.getWatermarkFile(clusterId, "n2"), directory.resolve("n2.watermark"));
+            startNodes(cluster, List.of("n2"));
+            writeRoots(cluster, "new", ROOT_COUNT);
+            cluster.signalNode("n3", "STOP");
+            killAndRestoreDisks(cluster, List.of("n2"));
+            restoreWatermark(clusterId, "n2");
+            startNodes(cluster, MAJORITY);
+            writeRoots(cluster, "forked", ROOT_COUNT / 2);
+
+            cluster.signalNode("n3", "CONT");
+
+            awaitStatus(cluster, "Node n2 keeps data in a quarantine directory");
+            cluster.run("cluster", "wait").requireSuccess();
+            assertThat(cluster.readLog("n1") + cluster.readLog("n3"))
+                    .contains("A restored machine may have forked arc");
+            assertThat(cluster.run("status").requireSuccess())
+                    .contains(
+                            "Node n3 has saved replicas that a restored machine may have forked",
+                            "Cluster id: " + clusterId)
+                    .doesNotContain("Node n2 has saved replicas");
+            assertThat(cluster.run("status", "--json").requireSuccess()).contains(clusterId);
+            cluster.run("cluster", "scrub").requireSuccess();
+            assertThat(cluster.run("export").requireSuccess().lines()).hasSize(ROOT_COUNT);
+            applySavedRecords(cluster, "new");
+            assertThat(cluster.run("export").requireSuccess().lines())
+                    .hasSize(ROOT_COUNT)
+                    .allMatch(line -> line.contains("\"new\""));
         }
     }
 
@@ -103,27 +138,56 @@ class RolledBackMachinesIT {
         }
     }
 
-    /** Returns the id of the cluster. */
+    /** Returns the id of the cluster. A failure names the nodes that the arcs wait for, and why they do not trust their logs. */
     private static String writeRoots(TestCluster cluster, String text, int rootCount) throws IOException {
         try (ArcstoreClient client = cluster.connect()) {
             for (int number = 0; number < rootCount; number++) {
                 client.put("users/" + number, ('"' + text + '"').getBytes(UTF_8));
             }
-            return client.getStatus().topology().getClusterId();
+            return client.fetchTopology().getClusterId();
+        } catch (ArcstoreException failure) {
+            StringBuilder state = new StringBuilder("cannot write '" + text + "'\n");
+            for (String nodeId : ALL_NODES) {
+                state.append(nodeId + ": " + getLastRecoveryLine(cluster, nodeId) + "\n");
+            }
+            throw new AssertionError(state + cluster.run("status").output(), failure);
         }
     }
 
+    private static String getLastRecoveryLine(TestCluster cluster, String nodeId) throws IOException {
+        return cluster.readLog(nodeId)
+                .lines()
+                .filter(line -> line.contains("Recovered"))
+                .reduce("", (_, later) -> later);
+    }
+
+    /** A write is acknowledged without the third owner, and a scrub waits until that has applied it. */
+    private static void waitUntilReplicasAreEqual(TestCluster cluster) throws IOException {
+        RecoveryFixture.waitUntilNodesVote(cluster, ALL_NODES);
+        cluster.run("cluster", "scrub").requireSuccess();
+    }
+
+    /** Kills {@code nodeIds} so that they are voters on their present disks and watermarks. */
+    private static void killVoters(TestCluster cluster, List<String> nodeIds) throws IOException {
+        RecoveryFixture.waitUntilNodesVote(cluster, ALL_NODES);
+        SyncedKill.killNodes(cluster, nodeIds);
+    }
+
     private void killAndCopyDisks(TestCluster cluster, List<String> nodeIds) throws IOException {
+        killVoters(cluster, nodeIds);
         for (String nodeId : nodeIds) {
-            cluster.signalNode(nodeId, "KILL");
-            Process copy = new ProcessBuilder(
-                            "cp",
-                            "-a",
-                            cluster.getNode(nodeId).dataDirectory(),
-                            directory.resolve(nodeId).toString())
-                    .start();
-            assertThat(copy.onExit().join().exitValue()).isZero();
+            copyDisk(cluster, nodeId);
         }
+    }
+
+    private void copyDisk(TestCluster cluster, String nodeId) throws IOException {
+        Process copy = new ProcessBuilder(
+                        "cp",
+                        "-a",
+                        cluster.getNode(nodeId).dataDirectory(),
+                        directory.resolve(nodeId).toString())
+                .start();
+        assertThat(copy.onExit().join().exitValue()).isZero();
     }
 
     private void killAndRestoreDisks(TestCluster cluster, List<String> nodeIds) throws IOException {
@@ -133,6 +197,29 @@ class RolledBackMachinesIT {
             Files.move(dataDirectory, directory.resolve(nodeId + ".later"));
             Files.move(directory.resolve(nodeId), dataDirectory);
         }
+    }
+
+    /** Unlike cp, a snapshot of a machine preserves the start marker. The fingerprint 0 matches any. */
+    private void restoreWatermark(String clusterId, String nodeId) throws IOException {
+        ByteBuffer watermark = ByteBuffer.wrap(Files.readAllBytes(directory.resolve(nodeId + ".watermark")));
+        watermark.putLong(FINGERPRINT_OFFSET, 0);
+        Files.write(TestCluster.getWatermarkFile(clusterId, nodeId), watermark.array());
+    }
+
+    /** Applies the documents {@code text} that n3 has saved. */
+    private void applySavedRecords(TestCluster cluster, String text) throws IOException {
+        Path differences = directory.resolve("differences.jsonl");
+        List<String> arguments = new ArrayList<>(List.of("saved", "compare", "--output", differences.toString()));
+        try (Stream<Path> files = Files.list(Path.of(cluster.getNode("n3").dataDirectory(), "saved"))) {
+            files.map(Path::toString).forEach(arguments::add);
+        }
+        cluster.run(arguments.toArray(String[]::new)).requireSuccess();
+        Files.write(
+                differences,
+                Files.readAllLines(differences).stream()
+                        .filter(line -> line.contains("\"document\":\"" + text + "\",\"current\""))
+                        .toList());
+        cluster.run("saved", "apply", differences.toString()).requireSuccess();
     }
 
     private static void startNodes(TestCluster cluster, List<String> nodeIds) {

@@ -31,6 +31,9 @@ class CertificateCommandsIT {
                         List.of("certificates", "create", "--output=" + deployment.getAuthority(), "--nodes=127.0.0.1"))
                 .requireSuccess();
         deployment.runWithAuthority("certificates", "check").requireFailure(1, ": n1");
+        deployment
+                .runWithAuthority("certificates", "check", "--skip-nodes", "n1")
+                .requireSuccess();
         deployment.copyAllFiles();
         deployment.runWithAuthority("certificates", "check").requireSuccess();
     }

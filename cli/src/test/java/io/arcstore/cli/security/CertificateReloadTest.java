@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.client.ClientTls;
+import io.arcstore.server.monitoring.MetricSamples;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.ServerTls;
 import io.arcstore.server.security.TlsIdentity;
@@ -155,7 +156,7 @@ class CertificateReloadTest {
                 .toInstant()
                 .getEpochSecond();
 
-        assertThat(new ProcessMetrics(tls).renderText(List.of()))
+        assertThat(new ProcessMetrics(tls).renderText(new MetricSamples()))
                 .asString(StandardCharsets.UTF_8)
                 .contains("arcstore_certificate_expiry_timestamp_seconds " + expectedSeconds);
     }

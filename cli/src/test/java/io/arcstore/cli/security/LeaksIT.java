@@ -9,6 +9,7 @@ import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
@@ -18,9 +19,11 @@ import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.Selection;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.Operation;
+import io.arcstore.routing.ScanQuery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -154,6 +157,37 @@ class LeaksIT {
                     new Request.Probe(arc.id(), foreign),
                     new Request.Read(arc.id(), arc.getEpoch(), foreign, List.of(Scan.ofDocument(foreign))))) {
                 assertThat(client.callNode("n1", request, TIMEOUT))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
+            }
+        }
+    }
+
+    /** At its work limit, a scan with a depth or a count ends at a boundary that derives from any key of its interval. */
+    @Test
+    void prefixAboveTheRootScansAllRootsOnlyForDocumentsOfAnyDepth() throws IOException {
+        Arc arc =
+                root.fetchTopology().getArcIndex().findOverlapping(Interval.ALL).getFirst();
+        Selection selection = Selection.ALL.withPattern("members/**");
+        Scan scan = Scan.ofInterval(Interval.ALL);
+        Position foreignPosition = PositionCodec.encode(
+                Coordinate.parse("tenants/z/mail"),
+                root.fetchTopology().getSettings().rootDepths());
+        IntStream.range(0, 5).forEach(id -> root.put("members/" + id + "/cart", new byte[] {'1'}));
+        root.put("members/1/profile", new byte[] {'1'});
+
+        try (ArcstoreClient client = connect(createToken("--prefix=members"))) {
+            assertThat(client.scan(ScanQuery.of("members/*/profile")))
+                    .map(Document::getPath)
+                    .containsExactly("members/1/profile");
+            assertThat(client.scan(ScanQuery.of("members/**").withLimit(1))).hasSize(6);
+            for (Scan refused : List.of(
+                    scan.withSelection(Selection.ALL.withPattern("tenants/**")),
+                    scan.withSelection(selection.withOutput(Selection.Output.COUNT)),
+                    Scan.ofInterval(new Interval(foreignPosition, Position.MAX)).withSelection(selection),
+                    Scan.ofInterval(new Interval(Position.MIN, foreignPosition)).withSelection(selection),
+                    new Scan(Interval.ALL, false, 1, 4, selection))) {
+                Request read = new Request.Read(arc.id(), arc.getEpoch(), null, List.of(refused));
+                assertThat(client.callNode("n1", read, TIMEOUT))
                         .hasFieldOrPropertyWithValue("code", ErrorCode.FORBIDDEN);
             }
         }

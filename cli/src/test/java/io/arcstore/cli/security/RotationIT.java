@@ -27,7 +27,7 @@ import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the runbook in docs/security.md. */
+/** Follows the runbook in docs/operating/security.md. */
 class RotationIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
@@ -60,7 +60,9 @@ class RotationIT {
                 String firstNode = deployment.getSeeds().getFirst();
                 try (HttpClient https = createHttpsClient(caFile);
                         Traffic _ = new Traffic(
-                                number -> verifyHttpPage(https, deployment.getGatewayUrl(), token, number))) {
+                                number -> verifyHttpPage(https, deployment.getGatewayUrl(), token, "users", number));
+                        Traffic _ = new Traffic(
+                                number -> verifyHttpPage(https, "https://" + firstNode, token, "visitors", number))) {
                     deployment
                             .runWithAuthority("certificates", "rotate", "switch")
                             .requireSuccess();
@@ -113,7 +115,8 @@ class RotationIT {
                         HttpClient https = createHttpsClient(caFile)) {
                     assertThat(TlsConnections.isPeerAccepted(socket, deployment.readRootToken()))
                             .isFalse();
-                    verifyHttpPage(https, deployment.getGatewayUrl(), token, 0);
+                    verifyHttpPage(https, deployment.getGatewayUrl(), token, "users", 0);
+                    verifyHttpPage(https, "https://" + firstNode, token, "visitors", 0);
                 }
             }
         }
@@ -130,14 +133,14 @@ class RotationIT {
             Path caFile = cluster.getDirectory().resolve("certificates/ca.crt");
             String authority = Files.readString(caFile);
             cluster.run("certificates", "rotate", "retire").requireFailure(1, "no rotation is in progress");
-            try (Traffic _ = new Traffic(number -> verifyHttpPage(http, url, oldToken, number))) {
+            try (Traffic _ = new Traffic(number -> verifyHttpPage(http, url, oldToken, "users", number))) {
                 cluster.run("certificates", "rotate", "add", "--token-only").requireSuccess();
                 cluster.run("certificates", "rotate", "switch").requireSuccess();
                 cluster.run("certificates", "rotate", "switch").requireSuccess();
                 cluster.run("certificates", "check").requireSuccess();
             }
             String newToken = cluster.getFile().token();
-            try (Traffic _ = new Traffic(number -> verifyHttpPage(http, url, newToken, number))) {
+            try (Traffic _ = new Traffic(number -> verifyHttpPage(http, url, newToken, "users", number))) {
                 cluster.run("certificates", "rotate", "retire").requireSuccess();
                 cluster.run("certificates", "check").requireSuccess();
             }
@@ -188,8 +191,8 @@ class RotationIT {
                 .isEqualTo(json);
     }
 
-    private static void verifyHttpPage(HttpClient http, String url, String token, long number) {
-        String root = "users/" + number % 1000;
+    private static void verifyHttpPage(HttpClient http, String url, String token, String collection, long number) {
+        String root = collection + "/" + number % 1000;
         assertThat(sendRequest(http, "PUT", url + "/v1/documents/" + root + "/profile", token, Long.toString(number))
                         .body())
                 .startsWith("{\"version\"");

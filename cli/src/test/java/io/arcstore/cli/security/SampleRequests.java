@@ -3,7 +3,9 @@ package io.arcstore.cli.security;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
+import io.arcstore.model.RestoreRun;
 import io.arcstore.model.RootDepths;
+import io.arcstore.protocol.ChangeRequest;
 import io.arcstore.protocol.Request;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -40,7 +42,10 @@ final class SampleRequests {
     /** Every position in the requests is that of {@code users/1}. */
     static List<Request> createAll() {
         return findRecordTypes(Request.class)
-                .map(type -> (Request) createSample(type))
+                // Prefixes in the request would make a node refuse it for any token.
+                .map(type -> type == ChangeRequest.ReadFeed.class
+                        ? new ChangeRequest.ReadFeed("x", 0, null, 1, 0)
+                        : (Request) createSample(type))
                 .toList();
     }
 
@@ -48,6 +53,11 @@ final class SampleRequests {
         return type.isSealed()
                 ? Stream.of(type.getPermittedSubclasses()).flatMap(SampleRequests::findRecordTypes)
                 : Stream.of(type);
+    }
+
+    /** The write of a restore needs another role than that of a client. */
+    private static Object createComponent(RecordComponent component) {
+        return component.getName().equals("restoreId") ? RestoreRun.NO_ID : createSample(component.getGenericType());
     }
 
     private static Object createSample(Type type) {
@@ -69,7 +79,7 @@ final class SampleRequests {
                     .newInstance(components.stream()
                             .map(component -> component.getAnnotatedType().isAnnotationPresent(Nullable.class)
                                     ? null
-                                    : createSample(component.getGenericType()))
+                                    : createComponent(component))
                             .toArray());
         } catch (ReflectiveOperationException failure) {
             throw new IllegalStateException("cannot create a " + type, failure);

@@ -8,6 +8,7 @@ import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.PortRange;
 import io.arcstore.cli.TestCluster;
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.client.BulkWriters;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.client.options.PrivateFiles;
@@ -15,12 +16,16 @@ import io.arcstore.model.AccessToken;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Role;
 import io.arcstore.model.TokenText;
+import io.arcstore.protocol.ArchiveRequest;
+import io.arcstore.protocol.ChangeRequest;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.protocol.RecoveryRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.StatisticsRequest;
+import io.arcstore.routing.Operation;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -51,20 +56,35 @@ import tools.jackson.databind.json.JsonMapper;
 class SecurityIT {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Set<String> READ_REQUESTS = Set.of(
+            "CallReport",
             "CancelRead",
             "Read",
+            "ReadFeed",
             "TentativeRead",
             "Probe",
             "GetTopology",
             "GetNodeStatus",
+            "ListIndexes",
+            "LookUp",
             "ConfirmTopology",
             "RankRoots",
+            "ReadDictionary",
+            "AcceptDictionaries",
             "ResolveToken");
+    private static final String BATCH_BODY = "{\"operations\":[{\"op\":\"delete\",\"coordinate\":\"users/1\"}]}";
     private static final Map<String, String> BODIES = Map.of(
             "/v1/read",
             "{\"coordinate\":\"users/1\"}",
+            "/v1/get",
+            "{\"coordinates\":[\"users/1\"]}",
+            "/v1/query",
+            "{\"index\":\"absent\",\"root\":\"users/1\"}",
+            "/v1/indexes/absent",
+            "{\"pattern\":\"users/*\",\"fields\":[\"/a\"]}",
             "/v1/batch",
-            "{\"operations\":[{\"op\":\"delete\",\"coordinate\":\"users/1\"}]}");
+            BATCH_BODY,
+            "/v1/transaction",
+            BATCH_BODY);
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -123,15 +143,25 @@ class SecurityIT {
                 .isEqualTo(READ_REQUESTS);
         assertThat(findUnrefusedRequests(getOptions(writeToken), ErrorCode.FORBIDDEN, _ -> true))
                 .containsAll(READ_REQUESTS)
-                .contains("Write", "ReportHistory")
-                .hasSize(READ_REQUESTS.size() + 2);
+                .contains("Write", "ReportHistory", "ExpireBulkWrites")
+                .hasSize(READ_REQUESTS.size() + 3);
         assertThat(findUnrefusedRequests(
                         getOptions(writeToken),
                         ErrorCode.FORBIDDEN,
                         request -> request instanceof Request.ReportHistory report && report.isSuperseded()))
                 .isEmpty();
         assertThat(findUnrefusedRequests(getOptions(prefixToken), ErrorCode.FORBIDDEN, _ -> true))
-                .containsExactlyInAnyOrder("CancelRead", "GetTopology", "Probe", "ResolveToken");
+                .containsExactlyInAnyOrder("CallReport", "CancelRead", "GetTopology", "Probe", "ResolveToken");
+    }
+
+    @Test
+    void writeOfARestoreNeedsTheAdminRole() {
+        try (ArcstoreClient client = BulkWriters.openClient(getOptions(writeToken))) {
+            assertThat(BulkWriters.writeRestoreBatch(client, 1, List.of(Operation.delete("users/1"))))
+                    .failsWithin(Duration.ofMinutes(1))
+                    .withThrowableThat()
+                    .withMessageContaining("admin");
+        }
     }
 
     @Test
@@ -150,7 +180,12 @@ class SecurityIT {
                         getOptions(file.token()),
                         ErrorCode.FORBIDDEN,
                         request -> request instanceof PartitionRequest
+                                || request instanceof RecoveryRequest
                                 || request instanceof StatisticsRequest
+                                || request instanceof ChangeRequest.ReadChanges
+                                || request instanceof ControllerRequest.StartFeed
+                                || request instanceof ControllerRequest.ConfirmArchive
+                                || request instanceof ArchiveRequest.Task
                                 || request instanceof ControllerRequest.SubmitReports
                                 || request instanceof Request.RelayReports
                                 || request instanceof Request.GetNodeStatus))
@@ -161,17 +196,21 @@ class SecurityIT {
     void everyRouteIsRefusedWithoutTheTokenRoleOrPrefix() {
         assertThat(listRoutes(true))
                 .map(Route::path)
-                .allMatch(path -> path.matches("/(health|ready|openapi\\.json|dashboard\\.(js|css))?"));
+                .allMatch(path ->
+                        path.matches("/(health|ready|openapi\\.json|dashboard\\.css|dashboard(-[a-z]+)?\\.js)?"));
         assertThat(listRoutes(false)).hasSizeGreaterThanOrEqualTo(9).allSatisfy(route -> {
-            boolean isRead = route.method().equals("GET") || route.path().equals("/v1/read");
+            boolean isRead =
+                    route.method().equals("GET") || route.path().matches("/v1/(read|get|scan|query|feeds/absent/read)");
+            boolean needsAdmin = !isRead && route.path().startsWith("/v1/indexes/");
             assertThat(getStatusCode(route, "")).isEqualTo(401);
             assertThat(getStatusCode(route, TokenText.formatToken(1, Secrets.generateSecret())))
                     .isEqualTo(401);
-            assertThat(getStatusCode(route, prefixToken)).isEqualTo(403);
+            // The prefixes apply to the pattern of an index, so IndexIT checks them for a query.
+            assertThat(getStatusCode(route, prefixToken)).isEqualTo(route.path().equals("/v1/query") ? 404 : 403);
             assertThat(getStatusCode(route, metricsToken))
                     .isEqualTo(route.path().equals("/metrics") ? 200 : 403);
             assertThat(getStatusCode(route, readToken)).isIn(isRead ? List.of(200, 404) : List.of(403));
-            assertThat(getStatusCode(route, writeToken)).isIn(200, 404);
+            assertThat(getStatusCode(route, writeToken)).isIn(needsAdmin ? List.of(403) : List.of(200, 404));
         });
     }
 
@@ -325,8 +364,16 @@ class SecurityIT {
                 assertThat(sendRequest(https, url, new Route("GET", "/v1/status"), readToken)
                                 .statusCode())
                         .isEqualTo(200);
-                assertThat(sendRequest(https, url, metrics, readToken).body())
-                        .contains("arcstore_request_duration_seconds_count{operation=\"read\"} 1");
+                sendRequest(https, url, new Route("GET", "/v1/documents/users/1"), readToken);
+                assertThat(sendRequest(https, url, metrics, metricsToken).body())
+                        .contains(
+                                "arcstore_request_duration_seconds_count{operation=\"read\"} 1\n",
+                                "arcstore_cluster_health{");
+                TestCluster.waitUntil(
+                        "status trusts the certificate of the gateway",
+                        () -> !cluster.run("status", "--gateway=" + url)
+                                .requireSuccess()
+                                .contains("The gateway"));
             } finally {
                 gateway.destroyForcibly().waitFor();
             }
@@ -376,7 +423,9 @@ class SecurityIT {
                 .get("paths")
                 .forEachEntry((path, item) -> item.forEachEntry((method, operation) -> {
                     if (operation.has("responses") && operation.has("security") == isPublic) {
-                        routes.add(new Route(method.toUpperCase(Locale.ROOT), path.replace("{coordinate}", "users/1")));
+                        routes.add(new Route(
+                                method.toUpperCase(Locale.ROOT),
+                                path.replace("{coordinate}", "users/1").replace("{name}", "absent")));
                     }
                 }));
         return routes;

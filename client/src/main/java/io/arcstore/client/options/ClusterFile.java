@@ -15,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  * The content of {@code cluster.json}, which describes a local cluster. A process id is 0 if no process was started.
  *
  * @param gateway the base URL of the HTTP gateway
+ * @param clusterId null until the cluster has been started once
  */
-public record ClusterFile(String gateway, long gatewayPid, String token, List<String> seeds, List<Node> nodes) {
+public record ClusterFile(
+        String gateway,
+        long gatewayPid,
+        String token,
+        List<String> seeds,
+        List<Node> nodes,
+        @Nullable String clusterId) {
     public static final String FILE_NAME = "cluster.json";
 
     /** The cluster directory of commands that have no {@code --directory}, relative to the working directory. */
@@ -43,11 +50,17 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
         nodes = List.copyOf(nodes);
     }
 
+    public ClusterFile(String gateway, long gatewayPid, String token, List<String> seeds, List<Node> nodes) {
+        this(gateway, gatewayPid, token, seeds, nodes, null);
+    }
+
     /** Returns how to connect to this cluster, whose directory is {@code directory}, after {@link #requireOwnNodes}. */
     public ClientOptions toClientOptions(Path directory, String clientToken) {
         requireOwnNodes(directory);
         Path caFile = directory.resolve(CERTIFICATES_DIRECTORY).resolve("ca.crt");
-        return ClientOptions.of(seeds, clientToken).withCaFile(Files.exists(caFile) ? caFile : null);
+        return ClientOptions.of(seeds, clientToken)
+                .withCaFile(Files.exists(caFile) ? caFile : null)
+                .withClusterId(clusterId);
     }
 
     /** Throws INVALID_REQUEST if a node of another directory, such as the original of a copy, has one of the addresses. */
@@ -67,7 +80,19 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
     /** Replaces the nodes, and makes their addresses the seeds. */
     public ClusterFile withNodes(List<Node> newNodes) {
         return new ClusterFile(
-                gateway, gatewayPid, token, newNodes.stream().map(Node::address).toList(), newNodes);
+                gateway, gatewayPid, token, newNodes.stream().map(Node::address).toList(), newNodes, clusterId);
+    }
+
+    public ClusterFile withGatewayPid(long pid) {
+        return new ClusterFile(gateway, pid, token, seeds, nodes, clusterId);
+    }
+
+    public ClusterFile withToken(String newToken) {
+        return new ClusterFile(gateway, gatewayPid, newToken, seeds, nodes, clusterId);
+    }
+
+    public ClusterFile withClusterId(String id) {
+        return new ClusterFile(gateway, gatewayPid, token, seeds, nodes, id);
     }
 
     public static boolean exists(Path directory) {
@@ -96,12 +121,17 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
     }
 
     private byte[] toJson() {
-        return JsonWriter.toBytes(writer -> writer.addLong("format_version", FORMAT_VERSION)
-                .addString("gateway", gateway)
-                .addLong("gateway_pid", gatewayPid)
-                .addString("token", token)
-                .addStrings("seeds", seeds)
-                .addObjects("nodes", nodes, node -> node.writeFields(writer)));
+        return JsonWriter.toBytes(writer -> {
+            writer.addLong("format_version", FORMAT_VERSION)
+                    .addString("gateway", gateway)
+                    .addLong("gateway_pid", gatewayPid)
+                    .addString("token", token)
+                    .addStrings("seeds", seeds)
+                    .addObjects("nodes", nodes, node -> node.writeFields(writer));
+            if (clusterId != null) {
+                writer.addString("cluster_id", clusterId);
+            }
+        });
     }
 
     private static ClusterFile readCluster(JsonReader reader) {
@@ -115,6 +145,9 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
             @Nullable
             List<String> seeds;
 
+            @Nullable
+            String clusterId;
+
             List<Node> nodes = List.of();
             long gatewayPid;
         };
@@ -123,6 +156,7 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
                 case "format_version" -> reader.readLong(1, FORMAT_VERSION);
                 case "gateway" -> fields.gateway = reader.readString();
                 case "gateway_pid" -> fields.gatewayPid = reader.readLong(0, Long.MAX_VALUE);
+                case "cluster_id" -> fields.clusterId = reader.readString();
                 case "token" -> fields.token = reader.readString();
                 case "seeds" -> fields.seeds = reader.readArray(Integer.MAX_VALUE, reader::readString);
                 case "nodes" -> fields.nodes = reader.readArray(Integer.MAX_VALUE, () -> readNode(reader));
@@ -134,7 +168,8 @@ public record ClusterFile(String gateway, long gatewayPid, String token, List<St
                 fields.gatewayPid,
                 reader.requireField(fields.token, "token"),
                 reader.requireField(fields.seeds, "seeds"),
-                fields.nodes);
+                fields.nodes,
+                fields.clusterId);
     }
 
     private static Node readNode(JsonReader reader) {

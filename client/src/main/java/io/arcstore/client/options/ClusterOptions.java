@@ -6,6 +6,7 @@ import io.arcstore.model.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,6 +35,13 @@ public final class ClusterOptions {
             description = "With --seeds: use TLS and trust this authority. Default: ARCSTORE_CA_FILE.")
     private @Nullable Path caFile;
 
+    @Option(
+            names = "--cluster-id",
+            paramLabel = "ID",
+            defaultValue = "${env:ARCSTORE_CLUSTER_ID}",
+            description = "With --seeds: ignore the nodes of any other cluster. Default: ARCSTORE_CLUSTER_ID.")
+    private @Nullable String clusterId;
+
     @Mixin
     private final TokenOptions token = new TokenOptions();
 
@@ -59,7 +67,8 @@ public final class ClusterOptions {
                                         ErrorCode.UNAUTHENTICATED,
                                         "--seeds needs a token; set " + TokenOptions.ENVIRONMENT_VARIABLE
                                                 + " or pass --token-file")))
-                .withCaFile(caFile);
+                .withCaFile(caFile)
+                .withClusterId(clusterId == null || clusterId.isBlank() ? null : clusterId);
     }
 
     /** Returns whether {@link #toClientOptions} can be called again, which it cannot with a pipe as the token file. */
@@ -82,5 +91,10 @@ public final class ClusterOptions {
         return seeds == null
                 ? Optional.of(Objects.requireNonNullElse(directory, ClusterFile.DEFAULT_DIRECTORY))
                 : Optional.empty();
+    }
+
+    /** Returns the options of a command, whose first call also loads the client's code. On a busy machine that takes seconds. */
+    public ClientOptions toCommandOptions() throws IOException {
+        return toClientOptions().withReadTimeout(Duration.ofSeconds(10));
     }
 }

@@ -54,6 +54,10 @@ public record WritePattern(WriteStatistics earlier, WriteStatistics later) {
                     ? SplitProposal.ofStripes(later.arc(), collection, stripeCount)
                     : null;
         }
+        if (earlier.isUnsaturatedPrimary() || later.isUnsaturatedPrimary()) {
+            // With several primaries, the pages of the root would have to pause commits.
+            return null;
+        }
         List<Position> earlierSample = PositionSamples.filterSubtree(earlier.positions(), root);
         List<Position> laterSample = PositionSamples.filterSubtree(later.positions(), root);
         List<Position> median = PositionSamples.findQuantiles(earlierSample, 2);

@@ -3,7 +3,6 @@ package io.arcstore.ycsb;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
@@ -52,7 +51,7 @@ public final class ArcstoreBinding extends DB {
             try {
                 ClusterFile cluster = ClusterFile.load(directory);
                 client = ArcstoreClient.connect(
-                        ClientOptions.of(cluster.seeds(), cluster.token()).withIoThreadCount(ioThreadCount));
+                        cluster.toClientOptions(directory, cluster.token()).withIoThreadCount(ioThreadCount));
             } catch (IOException | ArcstoreException failure) {
                 throw new DBException(failure);
             }

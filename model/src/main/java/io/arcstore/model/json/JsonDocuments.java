@@ -27,11 +27,6 @@ public final class JsonDocuments {
         return json[index] == '{';
     }
 
-    /** Returns whether a member name of {@code json}, which must have passed {@link #validate}, escapes an unpaired surrogate. */
-    public static boolean hasUnpairedSurrogateInName(byte[] json) {
-        return JsonReader.needsSurrogateMask(json);
-    }
-
     /** Throws TOO_LARGE if a document of {@code byteCount} bytes exceeds the limit. */
     public static void validateSize(long byteCount) {
         if (byteCount > Limits.MAX_DOCUMENT_BYTES) {

@@ -8,11 +8,13 @@ import java.io.UncheckedIOException;
 public final class JsonLineWriter {
     private JsonLineWriter() {}
 
-    /** Writes one object with {@code coordinate}, and with {@code json} under {@code field}. It may modify {@code json}. */
-    public static void writeLine(OutputStream stream, String coordinate, String field, byte[] json) {
+    /** Writes one object whose last member is the document {@code json}. It may modify {@code json}. */
+    public static void writeLine(OutputStream stream, String coordinate, long expiresAt, byte[] json) {
         JsonWriter.writeObject(
                 stream,
-                writer -> writer.addString("coordinate", coordinate).addDocument(field, replaceLineBreaks(json)));
+                writer -> writer.addString("coordinate", coordinate)
+                        .addExpiryTime(expiresAt)
+                        .addDocument("document", replaceLineBreaks(json)));
         try {
             stream.write('\n');
         } catch (IOException failure) {

@@ -81,22 +81,6 @@ public final class JsonReader {
         }
     }
 
-    /** See {@link JsonDocuments#hasUnpairedSurrogateInName}. Without a {@link SurrogateMask}, Jackson refuses no other valid document. */
-    static boolean needsSurrogateMask(byte[] json) {
-        String text = new String(json, StandardCharsets.UTF_8);
-        if (!text.contains("\\ud") && !text.contains("\\uD")) {
-            return false;
-        }
-        try (JsonParser parser =
-                FACTORY.createParser(ObjectReadContext.empty(), text.toCharArray(), 0, text.length())) {
-            parser.nextToken();
-            parser.skipChildren();
-            return false;
-        } catch (JacksonException unpairedSurrogate) {
-            return true;
-        }
-    }
-
     /** Calls {@code fieldReader} with each field name of an object. It must consume the value. Refuses a repeated name. */
     public void readObject(Consumer<String> fieldReader) {
         requireType(parser.hasToken(JsonToken.START_OBJECT), "an object");
@@ -146,6 +130,12 @@ public final class JsonReader {
                 parser.hasToken(JsonToken.VALUE_NUMBER_INT)
                         && !parser.getString().startsWith("-"),
                 "an integer from 0");
+        return parser.getString();
+    }
+
+    /** Returns a number as it is written. */
+    public String readNumberText() {
+        requireType(isNumber(), "a number");
         return parser.getString();
     }
 

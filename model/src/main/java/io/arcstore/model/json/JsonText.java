@@ -1,5 +1,10 @@
 package io.arcstore.model.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.function.IntPredicate;
+import tools.jackson.core.io.JsonStringEncoder;
+
 /**
  * Navigates the bytes of a document that has passed {@link JsonDocuments#validate}, without allocating. A member is
  * identified by the offset of the opening quote of its name.
@@ -9,6 +14,13 @@ final class JsonText {
     private static final int UNICODE_ESCAPE_BYTES = 6;
 
     private JsonText() {}
+
+    /** Returns {@code text} as a JSON string in UTF-8. */
+    static byte[] quoteString(String text) {
+        StringBuilder quoted = new StringBuilder("\"");
+        JsonStringEncoder.getInstance().quoteAsString(text, quoted);
+        return quoted.append('"').toString().getBytes(UTF_8);
+    }
 
     static int skipWhitespace(byte[] json, int start) {
         int offset = start;
@@ -29,7 +41,7 @@ final class JsonText {
         return skipWhitespace(json, colon + 1);
     }
 
-    /** Returns the offset after the value of a member. */
+    /** Returns the offset after the value that starts at {@code valueStart}. */
     static int findValueEnd(byte[] json, int valueStart) {
         return switch (json[valueStart]) {
             case '"' -> findStringEnd(json, valueStart);
@@ -68,6 +80,16 @@ final class JsonText {
         return hash;
     }
 
+    static void visitCodePoints(byte[] json, int stringStart, IntPredicate visitor) {
+        for (int offset = stringStart + 1; json[offset] != '"'; ) {
+            int codePoint = readCodePoint(json, offset);
+            if (!visitor.test(codePoint)) {
+                return;
+            }
+            offset += getEncodedLength(json, offset, codePoint);
+        }
+    }
+
     private static int findStringEnd(byte[] json, int start) {
         int offset = start + 1;
         while (json[offset] != '"') {
@@ -94,7 +116,11 @@ final class JsonText {
 
     private static int findLiteralEnd(byte[] json, int start) {
         int offset = start;
-        while (json[offset] > ' ' && json[offset] != ',' && json[offset] != '}') {
+        while (offset < json.length
+                && json[offset] > ' '
+                && json[offset] != ','
+                && json[offset] != '}'
+                && json[offset] != ']') {
             offset++;
         }
         return offset;

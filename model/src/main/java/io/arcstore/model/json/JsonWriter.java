@@ -1,9 +1,11 @@
 package io.arcstore.model.json;
 
+import io.arcstore.model.ExpiryTimes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -69,6 +71,13 @@ public final class JsonWriter {
         return this;
     }
 
+    /** Adds the member {@link ExpiryTimes#MEMBER_NAME}, unless {@code expiresAt} is {@link ExpiryTimes#NEVER}. */
+    public JsonWriter addExpiryTime(long expiresAt) {
+        return expiresAt == ExpiryTimes.NEVER
+                ? this
+                : addString(ExpiryTimes.MEMBER_NAME, ExpiryTimes.formatTime(expiresAt));
+    }
+
     public JsonWriter addLong(String name, long value) {
         generator.writeNumberProperty(name, value);
         return this;
@@ -76,6 +85,11 @@ public final class JsonWriter {
 
     public JsonWriter addDouble(String name, double value) {
         generator.writeNumberProperty(name, value);
+        return this;
+    }
+
+    public JsonWriter addNull(String name) {
+        generator.writeNullProperty(name);
         return this;
     }
 
@@ -112,11 +126,28 @@ public final class JsonWriter {
         return this;
     }
 
+    public JsonWriter addIntegers(String name, Iterable<Integer> values) {
+        generator.writeArrayPropertyStart(name);
+        values.forEach(generator::writeNumber);
+        generator.writeEndArray();
+        return this;
+    }
+
     /** Adds an array with one object per element, whose fields {@code fields} adds to this writer. */
     public <T> JsonWriter addObjects(String name, Iterable<T> elements, Consumer<T> fields) {
         generator.writeArrayPropertyStart(name);
         for (T element : elements) {
             writeFields(writer -> fields.accept(element));
+        }
+        generator.writeEndArray();
+        return this;
+    }
+
+    /** Like {@link #addObjects}, with null for an empty element. */
+    public <T> JsonWriter addOptionalObjects(String name, Iterable<Optional<T>> elements, Consumer<T> fields) {
+        generator.writeArrayPropertyStart(name);
+        for (Optional<T> element : elements) {
+            element.ifPresentOrElse(value -> writeFields(writer -> fields.accept(value)), generator::writeNull);
         }
         generator.writeEndArray();
         return this;

@@ -33,12 +33,20 @@ final class Layout {
         replicationFactor = topology.getSettings().replicationFactor();
         maxPeerCount = MAX_PEERS_PER_FOLLOWER * Math.max(1, replicationFactor - 1);
         List<Member> members = topology.getCluster().members();
+        List<String> maintenanceNodeIds = topology.getCluster().listMaintenanceNodeIds();
         Map<String, Integer> zoneIndexes = new HashMap<>();
         Map<String, Integer> machineIndexes = new HashMap<>();
         for (Member member : members) {
             int zone = zoneIndexes.computeIfAbsent(member.zone(), name -> nodes.size());
             int machine = machineIndexes.computeIfAbsent(member.machine(), name -> nodes.size());
-            PlannedNode node = new PlannedNode(nodes.size(), members.size(), member, zone, machine, input);
+            PlannedNode node = new PlannedNode(
+                    nodes.size(),
+                    members.size(),
+                    member,
+                    zone,
+                    machine,
+                    maintenanceNodeIds.contains(member.id()),
+                    input);
             nodes.add(node);
             nodesById.put(member.id(), node);
         }

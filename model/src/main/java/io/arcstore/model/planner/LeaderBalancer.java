@@ -23,11 +23,11 @@ final class LeaderBalancer {
         layout.arcs.forEach(arc -> countLeader(arc, 1));
     }
 
-    /** Replaces each preferred leader that is evacuating or is not an owner. */
+    /** Replaces each preferred leader that is evacuating, in maintenance or no owner. */
     void repairLeaders() {
         for (PlannedArc arc : layout.arcs) {
             boolean isOwner = arc.copyset.hasOwner(arc.leader);
-            if (!isOwner || arc.leader.isEvacuating) {
+            if (!isOwner || arc.leader.isEvacuating || canElectNodeInMaintenance(arc)) {
                 Arrays.stream(arc.copyset.owners)
                         .filter(owner -> owner.isEligible || !isOwner)
                         .min(Comparator.comparing((PlannedNode owner) -> !owner.isEligible)
@@ -50,6 +50,11 @@ final class LeaderBalancer {
                 }
             }
         } while (hasChanged);
+    }
+
+    /** An owner in maintenance can also win an election while the preferred leader is down. */
+    private static boolean canElectNodeInMaintenance(PlannedArc arc) {
+        return !arc.leader.isEligible && Arrays.stream(arc.copyset.owners).anyMatch(owner -> owner.isInMaintenance);
     }
 
     private boolean isBetterLeader(PlannedArc arc, PlannedNode owner) {

@@ -14,6 +14,7 @@ final class PlannedNode {
     final boolean isEvacuating;
 
     final boolean isFailed;
+    final boolean isInMaintenance;
     /** Whether the node may gain replicas and leaderships. */
     final boolean isEligible;
     /** The number of arcs shared with each other node, by node index. */
@@ -31,14 +32,23 @@ final class PlannedNode {
     double initialSize;
     double targetSize;
 
-    PlannedNode(int index, int nodeCount, Member member, int zoneIndex, int machineIndex, PlanInput input) {
+    PlannedNode(
+            int index,
+            int nodeCount,
+            Member member,
+            int zoneIndex,
+            int machineIndex,
+            boolean isInMaintenance,
+            PlanInput input) {
         this.index = index;
         this.member = member;
         this.zoneIndex = zoneIndex;
         this.machineIndex = machineIndex;
         this.isEvacuating = member.isLeaving() || input.failedNodeIds().contains(member.id());
         this.isFailed = input.failedNodeIds().contains(member.id());
-        this.isEligible = !isFailed && !input.avoidedNodeIds().contains(member.id()) && !member.isLeaving();
+        this.isInMaintenance = isInMaintenance;
+        this.isEligible =
+                !isFailed && !isInMaintenance && !input.avoidedNodeIds().contains(member.id()) && !member.isLeaving();
         this.capacityBytes = input.capacityBytes().getOrDefault(member.id(), Long.MAX_VALUE);
         this.sharedArcCounts = new int[nodeCount];
     }

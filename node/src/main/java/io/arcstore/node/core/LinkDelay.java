@@ -36,6 +36,10 @@ final class LinkDelay {
         return lastReport;
     }
 
+    long getLastLagMicros() {
+        return lastLagMicros;
+    }
+
     /** Returns the next {@link DelayReport#maxFrameLagMicros} for the peer. */
     long takeUnreportedLagMicros() {
         long lagMicros = Math.max(unreportedLagMicros, lastLagMicros);

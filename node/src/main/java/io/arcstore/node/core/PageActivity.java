@@ -2,6 +2,7 @@ package io.arcstore.node.core;
 
 import io.arcstore.protocol.Scheduler;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Whether this node is serving small reads, to which large requests then yield. */
 public final class PageActivity {
@@ -12,7 +13,7 @@ public final class PageActivity {
 
     private final Scheduler scheduler;
     private long periodStartNanos;
-    private long readCount;
+    private final LongAdder readCount = new LongAdder();
     private boolean wasActive;
 
     public PageActivity(Scheduler scheduler) {
@@ -20,18 +21,18 @@ public final class PageActivity {
         this.periodStartNanos = scheduler.getNanos();
     }
 
+    /** Any thread may call it. */
     public void countSmallRead() {
-        readCount++;
+        readCount.increment();
     }
 
     /** The first call after a pause averages over all of it. */
     public boolean isActive() {
         long elapsedNanos = scheduler.getNanos() - periodStartNanos;
         if (elapsedNanos >= PERIOD_NANOS) {
-            wasActive = readCount >= MIN_READ_COUNT * (elapsedNanos / PERIOD_NANOS);
+            wasActive = readCount.sumThenReset() >= MIN_READ_COUNT * (elapsedNanos / PERIOD_NANOS);
             periodStartNanos += elapsedNanos;
-            readCount = 0;
         }
-        return wasActive || readCount >= MIN_READ_COUNT;
+        return wasActive || readCount.sum() >= MIN_READ_COUNT;
     }
 }

@@ -1,7 +1,9 @@
 package io.arcstore.node.core;
 
 import io.arcstore.protocol.DelayReport;
+import io.arcstore.protocol.HeartbeatEcho;
 import io.arcstore.protocol.LogLineage;
+import io.arcstore.protocol.NodeDelays;
 import io.arcstore.protocol.NodeHealth;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage.Heartbeat;
@@ -14,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +57,9 @@ public final class PeerMonitor {
 
     private static final int LATE_LEADER_SLOW_ROUNDS = 20;
 
+    /** Each of two clocks may be slewed by 500 parts per million. */
+    private static final int CLOCK_DRIFT_DIVISOR = 1000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
 
     private final String ownId;
@@ -64,6 +71,7 @@ public final class PeerMonitor {
     private final Map<String, Peer> peers = new LinkedHashMap<>();
     private final SlowNodeDetector detector = new SlowNodeDetector();
     private BiConsumer<String, Boolean> listener = (peerId, hasRestarted) -> {};
+    private Function<String, @Nullable HeartbeatEcho> echoSource = _ -> null;
     private NodeHealth ownHealth = NodeHealth.HEALTHY;
     private long lastRoundNanos;
     private boolean wasIdle;
@@ -98,6 +106,10 @@ public final class PeerMonitor {
             this.slowLinkDeadlineNanos = nowNanos;
         }
 
+        boolean isMeasured() {
+            return isSharingArc && state.isReachable() && link.findReport() != null;
+        }
+
         boolean isSlow() {
             DelayReport report = link.findReport();
             return presumedSlowRoundCount > 0 || (report != null && report.isSlow());
@@ -122,6 +134,11 @@ public final class PeerMonitor {
     /** Sets the listener for each change of a {@link PeerState}; its second argument says whether the peer has restarted. */
     public void setListener(BiConsumer<String, Boolean> newListener) {
         listener = newListener;
+    }
+
+    /** {@code source} creates the echo of each heartbeat from the id of its receiver. */
+    public void setEchoSource(Function<String, @Nullable HeartbeatEcho> source) {
+        echoSource = source;
     }
 
     public PeerState getState(String peerId) {
@@ -165,7 +182,7 @@ public final class PeerMonitor {
         List<LinkDelay> links = new ArrayList<>();
         boolean hasChanged = false;
         for (Peer peer : peers.values()) {
-            if (peer.isSharingArc && peer.state.isReachable() && peer.link.findReport() != null) {
+            if (peer.isMeasured()) {
                 links.add(peer.link);
             }
             peer.presumedSlowRoundCount = Math.max(0, peer.presumedSlowRoundCount - 1);
@@ -173,8 +190,18 @@ public final class PeerMonitor {
         }
         long diskNanos = Math.max(maxSyncNanos, isApplyingBlocked ? ActivityTimer.ACTIVE_INTERVAL_NANOS : 0);
         boolean wasSlow = detector.isSlow();
+        detector.recordLoopLag(activity.getLastLagMicros());
         detector.completeRound(links, TimeUnit.NANOSECONDS.toMicros(diskNanos));
         return hasChanged || detector.isSlow() != wasSlow;
+    }
+
+    public NodeDelays collectDelays() {
+        List<NodeDelays.RoundTrip> roundTrips = peers.values().stream()
+                .filter(Peer::isMeasured)
+                .map(peer -> new NodeDelays.RoundTrip(
+                        peer.id, peer.link.roundTrips.getTail(1).frequentMicros()))
+                .toList();
+        return new NodeDelays(detector.isSlow(), activity.computeLagMicros(), detector.getDiskMicros(), roundTrips);
     }
 
     /** Treats a peer that was deposed as a late leader as slow, until it has had the time to reach its own verdict. */
@@ -182,6 +209,23 @@ public final class PeerMonitor {
         Peer peer = getPeer(peerId);
         peer.presumedSlowRoundCount = LATE_LEADER_SLOW_ROUNDS;
         peer.leadershipReturn.recordSlowness(scheduler.getNanos());
+    }
+
+    /** Returns a lower bound of the monotonic clock of the reachable {@code peerId} after {@code delayMillis}, by its last frame. */
+    public long predictClockMillis(String peerId, long delayMillis) {
+        long peerMicros = TimeUnit.NANOSECONDS.toMicros(scheduler.getNanos())
+                - getPeer(peerId).link.getLastLagMicros();
+        return Math.floorDiv(peerMicros, TimeUnit.MILLISECONDS.toMicros(1))
+                + delayMillis
+                - Math.abs(delayMillis) / CLOCK_DRIFT_DIVISOR;
+    }
+
+    /** Returns the unreachable peers that share an arc with this node. Other peers get no heartbeats. */
+    public List<String> listUnreachablePeerIds() {
+        return peers.values().stream()
+                .filter(peer -> peer.isSharingArc && !peer.state.isReachable())
+                .map(peer -> peer.id)
+                .toList();
     }
 
     public NodeHealth getOwnHealth() {
@@ -357,7 +401,8 @@ public final class PeerMonitor {
                         ownHealth,
                         peer.leadershipDigest,
                         delays,
-                        lineageSource.get()));
+                        lineageSource.get(),
+                        echoSource.apply(peer.id)));
     }
 
     private void updateState(Peer peer, boolean hasRestarted) {

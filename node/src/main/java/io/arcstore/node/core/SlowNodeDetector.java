@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether this node is slow: whether its round trips or its disk take far longer, and twice as often, than those of
  * most of its peers, and of at least two. So a uniformly slow cluster has no slow node. Delay, loss, a starved CPU and freezes
- * lengthen the round trips to all peers, whereas a slow peer lengthens only one, which the median ignores. See
+ * lengthen the round trips to all peers, whereas a slow peer lengthens only one, which the median ignores. If most peers
+ * freeze together, only this node sees long round trips, so peers also report their pauses. See
  * journal/slow-nodes.md.
  */
 final class SlowNodeDetector {
@@ -21,6 +22,17 @@ final class SlowNodeDetector {
 
     /** The peers' reports are older than the own measurements, so a delay of the whole cluster reaches them later. */
     private static final int CONFIRMATION_ROUND_COUNT = 3;
+
+    /**
+     * Among noisy peers, most nodes exceed the median now and then for about a second. Such a burst stays in a {@link DelayWindow} for
+     * 20 rounds, and has ended before a transfer of leaderships could help.
+     */
+    private static final int NOISY_CONFIRMATION_ROUND_COUNT = 30;
+
+    /** Above one of these references the peers are noisy. */
+    private static final long NOISY_ROUND_TRIP_MICROS = 5_000;
+
+    private static final long NOISY_DISK_MICROS = 10_000;
 
     /** Bridges the gaps of an intermittent fault, in which reads would otherwise return. */
     private static final int RECOVERY_ROUND_COUNT = 20;
@@ -32,12 +44,16 @@ final class SlowNodeDetector {
     /** Above this reference the peers are overloaded too, and their delays vary more. */
     private static final long OVERLOAD_MICROS = 25_000;
 
+    /** A timer samples a pause at a random moment, so it sees only a part of what a frame waits. */
+    private static final int MAX_ROUND_TRIP_PER_PAUSE = 4;
+
     private static final int SLOW_RATIO = 2;
     private static final int OVERLOAD_SLOW_RATIO = 4;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SlowNodeDetector.class);
 
     private final DelayWindow diskDelays = new DelayWindow();
+    private final DelayWindow loopLags = new DelayWindow();
     private Tail roundTrip = Tail.NONE;
     private boolean isSlow;
 
@@ -48,8 +64,18 @@ final class SlowNodeDetector {
         return isSlow;
     }
 
+    long getDiskMicros() {
+        return diskDelays.getTail(1).frequentMicros();
+    }
+
     DelayReport createReport(LinkDelay link) {
-        return new DelayReport(link.takeUnreportedLagMicros(), roundTrip, diskDelays.getTail(1), isSlow);
+        return new DelayReport(
+                link.takeUnreportedLagMicros(), roundTrip, diskDelays.getTail(1), isSlow, getPauseMicros());
+    }
+
+    /** Records how late the current round has started. */
+    void recordLoopLag(long micros) {
+        loopLags.addSample(micros);
     }
 
     /**
@@ -64,7 +90,7 @@ final class SlowNodeDetector {
             roundTrip = selectTail(links, medianIndex, link -> link.roundTrips.getTail(1));
         }
         if (links.size() < MIN_PEER_COUNT) {
-            if (updateJudgement(false)) {
+            if (updateJudgement(false, CONFIRMATION_ROUND_COUNT)) {
                 LOGGER.info("This node is no longer slow: it has too few peers for a comparison");
             }
             return;
@@ -77,9 +103,12 @@ final class SlowNodeDetector {
                 selectTail(links, referenceIndex, link -> getReport(link).roundTrip());
         Tail peerDisk =
                 selectTail(links, referenceIndex, link -> getReport(link).disk());
-        boolean isExcessive = isFarAbove(ownRoundTrip, peerRoundTrip, ROUND_TRIP_MARGIN_MICROS)
-                || isFarAbove(ownDisk, peerDisk, DISK_MARGIN_MICROS);
-        if (!updateJudgement(isExcessive)) {
+        boolean isExcessive =
+                (isFarAbove(ownRoundTrip, peerRoundTrip, ROUND_TRIP_MARGIN_MICROS) && !arePausesOfPeersTheCause(links))
+                        || isFarAbove(ownDisk, peerDisk, DISK_MARGIN_MICROS);
+        boolean arePeersNoisy =
+                peerRoundTrip.rareMicros() > NOISY_ROUND_TRIP_MICROS || peerDisk.rareMicros() > NOISY_DISK_MICROS;
+        if (!updateJudgement(isExcessive, arePeersNoisy ? NOISY_CONFIRMATION_ROUND_COUNT : CONFIRMATION_ROUND_COUNT)) {
             return;
         }
         if (isSlow) {
@@ -94,10 +123,26 @@ final class SlowNodeDetector {
         }
     }
 
+    private long getPauseMicros() {
+        long micros = loopLags.getTail(1).rareMicros();
+        return micros > ROUND_TRIP_MARGIN_MICROS ? micros : 0;
+    }
+
+    /** Returns whether most peers pause far longer than this node, and long enough to explain their round trips. */
+    private boolean arePausesOfPeersTheCause(List<LinkDelay> links) {
+        long ownPauseMicros = getPauseMicros();
+        long explainedCount = links.stream()
+                .filter(link -> getReport(link).pauseMicros() > SLOW_RATIO * ownPauseMicros
+                        && MAX_ROUND_TRIP_PER_PAUSE * getReport(link).pauseMicros()
+                                >= link.roundTrips.getTail(1).rareMicros())
+                .count();
+        return 2 * explainedCount > links.size();
+    }
+
     /** Returns whether {@link #isSlow} has changed. */
-    private boolean updateJudgement(boolean isExcessive) {
+    private boolean updateJudgement(boolean isExcessive, int confirmationRoundCount) {
         contraryRoundCount = isExcessive == isSlow ? 0 : contraryRoundCount + 1;
-        if (contraryRoundCount < (isSlow ? RECOVERY_ROUND_COUNT : CONFIRMATION_ROUND_COUNT)) {
+        if (contraryRoundCount < (isSlow ? RECOVERY_ROUND_COUNT : confirmationRoundCount)) {
             return false;
         }
         contraryRoundCount = 0;

@@ -1,7 +1,9 @@
 package io.arcstore.node.core;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ClusterState;
 import io.arcstore.model.ClusterVersion;
+import io.arcstore.model.Feature;
 import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Release;
@@ -27,7 +29,7 @@ public final class TopologyCache {
     private final BufferedStore store;
     private final Transport transport;
     private final List<Consumer<TopologyDelta>> listeners = new ArrayList<>();
-    private @Nullable Topology topology;
+    private volatile @Nullable Topology topology;
     private int durableRequiredVersion;
     private int tokenFlushCount;
 
@@ -64,11 +66,21 @@ public final class TopologyCache {
         }
     }
 
+    /** Makes earlier releases refuse a disk that {@link ClusterVersion#admitsUnsupportedReleases}. No member may run one any more. */
+    public void recordFullStop() {
+        if (topology != null && getVersion().admitsUnsupportedReleases()) {
+            TopologyDelta whole = excludeOldReleases(topology.getDeltaSince(0));
+            topology = Topology.create(whole);
+            storeAndPublish(topology, whole, /* changesTokens= */ false);
+        }
+    }
+
     /** Adds a listener that receives each delta after it is adopted. */
     public void addListener(Consumer<TopologyDelta> listener) {
         listeners.add(listener);
     }
 
+    /** Any thread may call it. */
     public @Nullable Topology find() {
         return topology;
     }
@@ -91,6 +103,10 @@ public final class TopologyCache {
         return tokenFlushCount > 0;
     }
 
+    public boolean isEnabled(Feature feature) {
+        return get().isEnabled(feature);
+    }
+
     /** Returns whether the cluster has enabled everything that the message or command {@code value} uses. */
     public boolean isEnabled(Object value) {
         return FormatVersions.isSupported(value, getVersion().enabled());
@@ -101,41 +117,34 @@ public final class TopologyCache {
         if (topology == null ? delta.baseEpoch() != 0 : !topology.canApply(delta)) {
             return;
         }
+        if (topology == null) {
+            Objects.requireNonNull(delta.cluster()).getVersion().checkJoin();
+        }
         boolean changesTokens = topology != null
                 && delta.cluster() != null
                 && !delta.cluster().tokens().equals(topology.getCluster().tokens());
-        ClusterVersion previousVersion = topology == null ? null : getVersion();
-        topology = topology == null ? Topology.create(delta) : topology.apply(delta);
-        if (previousVersion != null && getVersion().enabled() < previousVersion.enabled()) {
-            // The controller has not recorded the result of raiseVersion yet.
-            topology = replaceVersion(topology, previousVersion);
-        }
-        storeAndPublish(topology, delta, previousVersion, changesTokens);
-    }
-
-    /** Finalizes an upgrade on this node without the controller. Every node that takes part in the cluster must support {@code target}. */
-    public void raiseVersion(ClusterVersion target) {
-        ClusterVersion previousVersion = getVersion();
-        if (previousVersion.enabled() < target.enabled()) {
-            Topology raised = replaceVersion(get(), target);
-            topology = raised;
-            TopologyDelta delta = new TopologyDelta(
-                    raised.getClusterId(), raised.getEpoch(), raised.getEpoch(), raised.getCluster(), List.of());
-            storeAndPublish(raised, delta, previousVersion, /* changesTokens= */ false);
+        boolean changesAutoRecovery = topology != null
+                && delta.cluster() != null
+                && delta.cluster().autoRecoveryDelayMillis()
+                        != topology.getCluster().autoRecoveryDelayMillis();
+        TopologyDelta upgraded = excludeOldReleases(delta);
+        topology = topology == null ? Topology.create(upgraded) : topology.apply(upgraded);
+        storeAndPublish(topology, upgraded, changesTokens);
+        if (changesAutoRecovery) {
+            // The setting applies after a power cut.
+            store.flush(() -> {});
         }
     }
 
-    private static Topology replaceVersion(Topology whole, ClusterVersion version) {
-        return Topology.create(new TopologyDelta(
-                whole.getClusterId(),
-                0,
-                whole.getEpoch(),
-                whole.getCluster().withVersion(version),
-                List.copyOf(whole.getPlacements())));
+    /** The controller of a cluster that was stopped for its upgrade has the old version until its next change of the cluster state. */
+    private static TopologyDelta excludeOldReleases(TopologyDelta delta) {
+        ClusterState cluster = delta.cluster();
+        return cluster != null && cluster.getVersion().admitsUnsupportedReleases()
+                ? delta.withVersion(ClusterVersion.AFTER_FULL_STOP)
+                : delta;
     }
 
-    private void storeAndPublish(
-            Topology topology, TopologyDelta delta, @Nullable ClusterVersion previousVersion, boolean changesTokens) {
+    private void storeAndPublish(Topology topology, TopologyDelta delta, boolean changesTokens) {
         ClusterVersion version = getVersion();
         version.checkRelease(Release.CURRENT);
         store.putMetadata(MetadataKind.TOPOLOGY.createKey(0, 0), encodeHeader(topology));
@@ -155,10 +164,9 @@ public final class TopologyCache {
             tokenFlushCount++;
             store.flush(() -> tokenFlushCount--);
         }
-        // Entries from before a finalization have no logged outcomes, so their effects must not depend on a replay.
-        boolean isFinalization = previousVersion != null && version.enabled() > previousVersion.enabled();
-        if (isFinalization || version.required() > durableRequiredVersion) {
-            store.flush(() -> durableRequiredVersion = Math.max(durableRequiredVersion, version.required()));
+        durableRequiredVersion = Math.min(durableRequiredVersion, version.required());
+        if (version.required() > durableRequiredVersion) {
+            store.flush(() -> durableRequiredVersion = Math.min(getVersion().required(), version.required()));
         }
         if (delta.cluster() != null) {
             publishAddresses();

@@ -4,30 +4,36 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.node.change.TransactionRow;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.BoundedScan;
+import io.arcstore.node.read.IntentPatches;
+import io.arcstore.node.read.OverlayBuilder;
 import io.arcstore.node.read.ReadMemory;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.node.store.ScanExecutor;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.BackupRequest.CaptureArc;
 import io.arcstore.protocol.BackupRequest.ReadCapturedArc;
+import io.arcstore.protocol.IntentOverlay;
 import io.arcstore.protocol.PartitionRequest.ReadPartition;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.VisibleIntent;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreSnapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -60,6 +66,10 @@ final class BackupSnapshots {
     private static final class Retained {
         final Arc arc;
         final StoreSnapshot snapshot;
+
+        /** Those of all captures of this version. They change no document, and each reader names the ones that it applies. */
+        final Map<Long, TransactionRow.Intent> intentsById = new HashMap<>();
+
         long lastUseNanos;
 
         Retained(Arc arc, StoreSnapshot snapshot, long nowNanos) {
@@ -103,7 +113,7 @@ final class BackupSnapshots {
         } else if (replica == null || !replica.getRaft().isLeader()) {
             responder.accept(errorResponses.createNotOwner(capture.arcId(), null, "does not lead"));
         } else {
-            router.coordinateCapture(interval, responder);
+            router.coordinateCapture(capture, responder);
         }
     }
 
@@ -136,25 +146,26 @@ final class BackupSnapshots {
             partitionReader.onCapture(
                     replica,
                     read,
-                    lastVersion -> {
+                    capture.isRetained() && !capture.appliesIntents(),
+                    machine -> {
                         if (capture.isRetained()) {
-                            retainSnapshot(new Key(arcId, capture.snapshotId(), lastVersion), replica);
+                            retainSnapshot(new Key(arcId, capture.snapshotId(), machine.getLastVersion()), machine);
                         }
                     },
                     responder);
         }
     }
 
-    private void retainSnapshot(Key key, ArcReplica replica) {
-        var machine = Objects.requireNonNull(replica.findMachine());
-        if (machine.getLastVersion() != key.lastVersion()) {
-            throw new IllegalStateException("arc " + key.arcId() + " is at version " + machine.getLastVersion()
-                    + "; expected " + key.lastVersion());
-        }
-        if (!snapshots.containsKey(key)) {
-            Retained retained = new Retained(machine.getArc(), context.store().openSnapshot(), context.getNanos());
+    private void retainSnapshot(Key key, ArcStateMachine machine) {
+        Retained retained = snapshots.get(key);
+        if (retained == null) {
+            retained = new Retained(machine.getArc(), context.store().openSnapshot(), context.getNanos());
             snapshots.put(key, retained);
             releaseWhenIdle(key, retained);
+        }
+        for (TransactionRow.Intent intent :
+                machine.getTransactionRows().getSecondaries().listIntents()) {
+            retained.intentsById.put(intent.id(), intent);
         }
     }
 
@@ -165,7 +176,7 @@ final class BackupSnapshots {
             responder.accept(createNotRetained(key));
         } else {
             retained.lastUseNanos = context.getNanos();
-            new PendingRead(key, retained, channel, responder).start(read.scan());
+            new PendingRead(key, retained, read.visibleIntents(), channel, responder).start(read.scan());
         }
     }
 
@@ -178,10 +189,17 @@ final class BackupSnapshots {
     private final class PendingRead implements BoundedScan.Caller {
         private final Key key;
         private final Retained retained;
+        private final Map<Long, Long> versionsByIntentId = new HashMap<>();
         private final ReplyChannel channel;
         private final Consumer<Response> responder;
 
-        PendingRead(Key key, Retained retained, ReplyChannel channel, Consumer<Response> responder) {
+        PendingRead(
+                Key key,
+                Retained retained,
+                List<VisibleIntent> visibleIntents,
+                ReplyChannel channel,
+                Consumer<Response> responder) {
+            visibleIntents.forEach(intent -> versionsByIntentId.put(intent.intentId(), intent.version()));
             this.key = key;
             this.retained = retained;
             this.channel = channel;
@@ -190,6 +208,23 @@ final class BackupSnapshots {
 
         void start(Scan scan) {
             List<Scan> scans = ArcScanner.clipScans(List.of(scan), retained.arc);
+            List<TransactionRow.Intent> intents = retained.intentsById.values().stream()
+                    .filter(intent -> scan.limit() > 0 && versionsByIntentId.containsKey(intent.id()))
+                    .toList();
+            IntentPatches patches = new IntentPatches(scans, intents);
+            Runnable read = () -> readScans(
+                    scans,
+                    results -> applyIntents(scans.getFirst(), results.getFirst(), patches.replacePatches(intents)));
+            if (patches.isEmpty()) {
+                read.run();
+            } else {
+                readScans(
+                        patches.listBaseScans(),
+                        bases -> context.store().computeOffLoop(() -> patches.applyToBases(bases), _ -> read.run()));
+            }
+        }
+
+        private void readScans(List<Scan> scans, Consumer<List<ScanResult>> onResults) {
             int keyPrefix = retained.arc.extent().getKeyPrefix();
             BoundedScan.StoreRead storeRead = (limit, _, callback) -> {
                 if (isRetained()) {
@@ -200,8 +235,7 @@ final class BackupSnapshots {
                     callback.accept(Optional.empty());
                 }
             };
-            new BoundedScan(memory, scans, REPLY_LIMIT, storeRead, this, results -> sendResults(scan, results))
-                    .start(memory.getMediumBytes());
+            new BoundedScan(memory, scans, REPLY_LIMIT, storeRead, this, onResults).start(memory.getMediumBytes());
         }
 
         @Override
@@ -227,11 +261,32 @@ final class BackupSnapshots {
             responder.accept(errorResponse);
         }
 
-        private void sendResults(Scan scan, List<ScanResult> results) {
-            if (scan.limit() > 0 && !results.getFirst().hasMore()) {
+        /** The client continues after the last document, so a result with more must have one. */
+        private void applyIntents(Scan scan, ScanResult stored, List<TransactionRow.Intent> intents) {
+            OverlayBuilder builder = new OverlayBuilder(scan, stored, intents);
+            if (!builder.isAffected()) {
+                sendResult(scan, stored);
+                return;
+            }
+            OverlayBuilder.Built built =
+                    builder.buildOverlay(0, REPLY_LIMIT.stopBytes(), /* mayDeferPuts= */ false, _ -> retained.arc);
+            IntentOverlay.Merged merged = built.overlay().mergeWith(scan, built.result(), versionsByIntentId);
+            List<StoredDocument> documents = merged.result().documents();
+            if (documents.isEmpty() && merged.remainder() != null) {
+                start(merged.remainder());
+            } else if (documents.size() > scan.limit()) {
+                sendResult(scan, new ScanResult(documents.subList(0, scan.limit()), true));
+            } else {
+                sendResult(scan, merged.result());
+            }
+        }
+
+        private void sendResult(Scan scan, ScanResult result) {
+            if (scan.limit() > 0 && !result.hasMore()) {
                 releaseSnapshot(key, retained);
             }
-            responder.accept(new Response.PartitionResult(key.lastVersion(), List.of(context.nodeId()), results, null));
+            responder.accept(
+                    new Response.PartitionResult(key.lastVersion(), List.of(context.nodeId()), List.of(result), null));
         }
 
         private boolean isRetained() {

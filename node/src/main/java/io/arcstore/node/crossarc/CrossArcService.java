@@ -9,47 +9,33 @@ import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadService;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.Command;
-import io.arcstore.node.write.TransactionService;
 import io.arcstore.protocol.BackupRequest;
-import io.arcstore.protocol.Decision;
-import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Request;
-import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
-import io.arcstore.protocol.TransactionId;
-import io.arcstore.protocol.TransactionKey;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of this package: one node's parts as coordinator and as partition. */
-public final class CrossArcService implements ReadService.CrossArcReader, TransactionService {
+public final class CrossArcService implements ReadService.CrossArcReader {
     private final PartitionRouter router;
     private final PartitionReader partitionReader;
     private final BackupSnapshots backupSnapshots;
-    private final Participant participant;
-    private final Unsealer unsealer;
-    private final LockResolver lockResolver;
+    private final StepProposer proposer;
     private final ReadCoordinator reads;
-    private final PendingFinishes pendingFinishes;
-    private final TransactionCoordinator transactions;
 
     public CrossArcService(NodeContext context, ReplicaRegistry replicas, ReadConfirmer confirmer, ArcScanner scanner) {
         router = new PartitionRouter(context);
         partitionReader = new PartitionReader(context, replicas, confirmer, scanner);
         backupSnapshots = new BackupSnapshots(context, replicas, partitionReader, router, scanner.getMemory());
-        participant = new Participant(context, replicas);
-        unsealer = new Unsealer(context, replicas, router, participant);
-        lockResolver = new LockResolver(context, replicas, unsealer);
+        proposer = new StepProposer(replicas, new ErrorResponses(context, replicas));
         reads = new ReadCoordinator(context, replicas, confirmer, router, scanner.getMemory());
-        pendingFinishes = new PendingFinishes(context, router);
-        transactions = new TransactionCoordinator(context, replicas, router, pendingFinishes);
     }
 
     @Override
@@ -68,19 +54,8 @@ public final class CrossArcService implements ReadService.CrossArcReader, Transa
         partitionReader.onClientStep(replica, read, tentativeRead, channel, responder);
     }
 
-    @Override
-    public void setExpiryChecks(long arcId, Map<RequestId, BooleanSupplier> expiryChecks) {
-        transactions.setExpiryChecks(arcId, expiryChecks);
-    }
-
-    @Override
-    public boolean hasUnavailableParticipant(Request.Write write) {
-        return pendingFinishes.hasParticipantOf(write);
-    }
-
-    @Override
-    public void requestUnsealing(long arcId, Position root, Position position) {
-        unsealer.requestUnsealing(arcId, root, position);
+    public PartitionRouter getRouter() {
+        return router;
     }
 
     public void onBackupRequest(BackupRequest request, ReplyChannel channel, Consumer<Response> responder) {
@@ -103,34 +78,16 @@ public final class CrossArcService implements ReadService.CrossArcReader, Transa
                                 arcId, extent, root, scans, 0, 0, stopBytes, maxBytes, skipTimeoutNanos),
                         channel,
                         responder);
-            case PartitionRequest.PrepareParticipant(
-                    long arcId,
-                    Extent extent,
-                    TransactionId id,
-                    List<List<Mutation>> writes,
-                    List<TransactionKey> keys) ->
-                participant.proposeStep(
-                        arcId,
-                        id.root(),
-                        request,
-                        new Command.PrepareTransaction(id, extent, writes, keys, lockResolver.isEnabled()),
-                        responder);
-            case PartitionRequest.FinishParticipant(long arcId, Extent extent, TransactionId id, Decision decision) ->
-                participant.proposeStep(
-                        arcId, id.root(), request, new Command.FinishTransaction(id, extent, decision), responder);
-            case PartitionRequest.SealPartition(long arcId, Extent extent, Position root, Interval interval) ->
-                participant.proposeStep(arcId, root, request, new Command.SealInterval(extent, interval), responder);
-            case PartitionRequest.UnsealPartition unseal -> unsealer.onRequest(unseal, responder);
+            case PartitionRequest.SealPartition(long _, Extent extent, Position root, Interval interval) ->
+                proposer.proposeStep(request, root, new Command.SealInterval(extent, interval), responder);
+            case PartitionRequest.InvalidateSeals(long _, Extent _, Position root) ->
+                proposer.proposeStep(request, root, new Command.InvalidateSeals(root), responder);
+            case PartitionRequest.PrepareParticipant _,
+                    PartitionRequest.FinishParticipant _,
+                    PartitionRequest.UnsealPartition _ ->
+                throw new IllegalArgumentException(
+                        request.getClass().getSimpleName() + " is a request of the legacy path");
         }
-    }
-
-    /** Reports a new leadership or an applied transaction step. */
-    public void onArcChanged(long arcId) {
-        transactions.onArcChanged(arcId);
-    }
-
-    public void runMaintenance() {
-        lockResolver.runMaintenance();
     }
 
     public void onPeerDisconnected(String peerId) {

@@ -5,6 +5,7 @@ import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Seals;
 import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.protocol.PartitionWitness;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.routing.PartitionInterval;
@@ -22,7 +23,7 @@ final class EmptyIntervals {
     /** Beyond this, the least recently used entry is dropped. */
     private static final int MAX_ENTRIES = 4096;
 
-    /** The delay doubles with each request, because a seal costs the next put into its interval a transaction. */
+    /** The delay doubles with each request, because a seal costs the next put into its interval two commits. */
     private static final long MIN_SEAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long MAX_SEAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -37,6 +38,9 @@ final class EmptyIntervals {
 
         @Nullable
         Long sealIndex;
+
+        @Nullable
+        PartitionWitness witness;
     }
 
     EmptyIntervals(Scheduler scheduler, PartitionRouter router) {
@@ -48,7 +52,7 @@ final class EmptyIntervals {
         return entries.containsKey(key);
     }
 
-    /** Returns null if no seal is known. Otherwise the seal holds until the coordinator arc decides a transaction above this index. */
+    /** Returns null if no seal is known. Otherwise the seal holds until the coordinator arc invalidates it above this index. */
     @Nullable
     Long findSealIndex(PartitionInterval key) {
         Entry entry = entries.get(key);
@@ -70,7 +74,7 @@ final class EmptyIntervals {
         }
         entry.delayNanos = Math.min(2 * entry.delayNanos, MAX_SEAL_DELAY_NANOS);
         entry.nextRequestNanos = scheduler.getNanos() + entry.delayNanos;
-        // The transaction that removes the seal prepares after the seal, so it is decided after this moment.
+        // The invalidation that precedes the removal of the seal follows the seal, and so this moment.
         long coordinatorIndex = machine.getTransactions().toNumber(machine.getAppliedIndex());
         PartitionRequest request = new PartitionRequest.SealPartition(partitionId, key.extent(), root, key.interval());
         router.callPartitions(root, List.of(request), responses -> {
@@ -78,6 +82,20 @@ final class EmptyIntervals {
                 entry.sealIndex = coordinatorIndex;
             }
         });
+    }
+
+    /** Keeps the state in which {@code key} was last found empty, for the reads that will skip it. */
+    void recordWitness(PartitionInterval key, PartitionWitness witness) {
+        Entry entry = entries.get(key);
+        if (entry != null) {
+            entry.witness = witness.asSealed();
+        }
+    }
+
+    @Nullable
+    PartitionWitness findWitness(PartitionInterval key) {
+        Entry entry = entries.get(key);
+        return entry == null ? null : entry.witness;
     }
 
     void removeSeal(PartitionInterval key) {

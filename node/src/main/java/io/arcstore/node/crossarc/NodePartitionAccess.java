@@ -2,12 +2,11 @@ package io.arcstore.node.crossarc;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Position;
-import io.arcstore.model.Stripe;
 import io.arcstore.node.read.ReadConfirmer;
-import io.arcstore.node.read.SkipDeadline;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.protocol.PartitionWitness;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
@@ -18,36 +17,37 @@ import io.arcstore.routing.PartitionInterval;
 import io.arcstore.routing.Router;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The requests of one attempt that a node coordinates. It skips sealed intervals if the read was addressed to the arc that contains the root. */
 final class NodePartitionAccess implements PartitionAccess {
-    /** The stripes of a scan are suspended and resumed at this interval, so that they advance together and a conflict shows early. */
-    private static final long STEP_SKIP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    /** Below the timeout of a call to a partition. A resumed read needs a validation, which a write can make fail. */
-    private static final long SINGLE_SKIP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1800);
+    /** Allows long scans. Only a node of release 0.3.1 measures it, and a scan there must fit the commit pause. */
+    private static final long SKIP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Services services;
     private final ArcReplica coordinatorArc;
     private final Position root;
     private final long commitPauseId;
     private final long commitPauseNanos;
-    private final @Nullable SkipDeadline skipDeadline;
-    private final boolean isSequential;
+    private final long skipTimeoutNanos;
+    private final int conflictCount;
     private final Map<PartitionInterval, Long> sealIndexes = new LinkedHashMap<>();
-
-    /** The longest time by which a scan has exceeded its skip timeout. The last step starts that much earlier. */
-    private long maxOverrunNanos;
+    private final Set<PartitionInterval> emptyKeys = new LinkedHashSet<>();
+    private final Map<Long, PartitionWitness> witnessesByArcId = new LinkedHashMap<>();
 
     /** The objects that all attempts of a node share. */
     record Services(
-            Scheduler scheduler, PartitionRouter router, ReadConfirmer confirmer, EmptyIntervals emptyIntervals) {}
+            Scheduler scheduler,
+            PartitionRouter router,
+            ReadConfirmer confirmer,
+            EmptyIntervals emptyIntervals,
+            PrimaryCache primaries) {}
 
     NodePartitionAccess(
             Services services,
@@ -55,15 +55,37 @@ final class NodePartitionAccess implements PartitionAccess {
             Position root,
             long commitPauseId,
             long commitPauseNanos,
-            @Nullable SkipDeadline skipDeadline,
-            boolean isSequential) {
+            boolean allowsLongScans,
+            int conflictCount) {
         this.services = services;
         this.coordinatorArc = coordinatorArc;
         this.root = root;
         this.commitPauseId = commitPauseId;
         this.commitPauseNanos = commitPauseNanos;
-        this.skipDeadline = skipDeadline;
-        this.isSequential = isSequential;
+        this.skipTimeoutNanos = allowsLongScans ? SKIP_TIMEOUT_NANOS : 0;
+        this.conflictCount = conflictCount;
+    }
+
+    /** Ends a successful attempt, and returns the last witness of each partition that {@code scans} have read or skipped. */
+    List<PartitionWitness> collectWitnesses(List<Scan> scans) {
+        for (PartitionInterval key : emptyKeys) {
+            witnessesByArcId.values().stream()
+                    .filter(witness -> witness.extent().equals(key.extent()))
+                    .forEach(witness -> services.emptyIntervals().recordWitness(key, witness));
+        }
+        for (PartitionInterval key : sealIndexes.keySet()) {
+            PartitionWitness sealed = services.emptyIntervals().findWitness(key);
+            if (sealed != null) {
+                witnessesByArcId.putIfAbsent(sealed.position().arcId(), sealed);
+            }
+        }
+        // A primary that no scan overlaps has no position that an acknowledged transaction could be missing for.
+        return witnessesByArcId.values().stream()
+                .filter(witness -> scans.stream()
+                        .anyMatch(scan -> scan.getDocumentInterval()
+                                .overlaps(witness.extent().interval())))
+                .map(witness -> witness.clipTo(scans))
+                .toList();
     }
 
     int getSkippedScanCount() {
@@ -72,15 +94,8 @@ final class NodePartitionAccess implements PartitionAccess {
 
     @Override
     public void scanPartition(Arc partition, List<Scan> scans, ScanLimit limit, Consumer<Response> callback) {
-        Stripe stripe = partition.extent().stripe();
-        long stepNanos = STEP_SKIP_TIMEOUT_NANOS / (isSequential && stripe != null ? stripe.count() : 1);
-        long skipTimeoutNanos = getSkipTimeoutNanos(stepNanos);
-        long startNanos = services.scheduler().getNanos();
-        sendRequest(createRead(partition, scans, limit, commitPauseNanos, skipTimeoutNanos), response -> {
-            maxOverrunNanos =
-                    Math.max(maxOverrunNanos, services.scheduler().getNanos() - startNanos - skipTimeoutNanos);
-            callback.accept(response);
-        });
+        List<Scan> sentScans = scans.isEmpty() ? PartitionRequest.ReadPartition.createCommitRowScans(root) : scans;
+        sendRequest(createRead(partition, sentScans, List.of(), limit, commitPauseNanos, skipTimeoutNanos), callback);
     }
 
     @Override
@@ -93,27 +108,21 @@ final class NodePartitionAccess implements PartitionAccess {
                         scans,
                         limit.stopBytes(),
                         limit.maxBytes(),
-                        getSkipTimeoutNanos(SINGLE_SKIP_TIMEOUT_NANOS)),
+                        skipTimeoutNanos),
                 callback);
     }
 
     @Override
-    public void readVersion(Arc partition, Consumer<Response> callback) {
-        sendRequest(createRead(partition, List.of(), ScanLimit.FULL_REPLY, 0, 0), callback);
-    }
-
-    @Override
-    public boolean canResumeScan() {
-        return skipDeadline != null
-                && !skipDeadline.isExpired(services.scheduler().getNanos() + maxOverrunNanos);
-    }
-
-    private long getSkipTimeoutNanos(long maxNanos) {
-        return skipDeadline == null
-                ? 0
-                : Math.min(
-                        maxNanos,
-                        skipDeadline.getRemainingNanos(services.scheduler().getNanos() + maxOverrunNanos));
+    public void readVersion(Arc partition, List<PutReference> puts, Consumer<Response> callback) {
+        sendRequest(
+                createRead(
+                        partition,
+                        PutReference.listScans(puts),
+                        PutReference.listIntentIds(puts),
+                        ScanLimit.FULL_REPLY,
+                        0,
+                        0),
+                callback);
     }
 
     @Override
@@ -124,6 +133,7 @@ final class NodePartitionAccess implements PartitionAccess {
     @Override
     public void recordScan(Arc partition, PartitionInterval key, boolean isEmpty) {
         if (isEmpty) {
+            emptyKeys.add(key);
             services.emptyIntervals().addEmptyScan(coordinatorArc, root, partition.id(), key);
         } else {
             services.emptyIntervals().removeInterval(key);
@@ -165,7 +175,12 @@ final class NodePartitionAccess implements PartitionAccess {
     }
 
     private PartitionRequest createRead(
-            Arc partition, List<Scan> scans, ScanLimit limit, long pauseNanos, long skipTimeoutNanos) {
+            Arc partition,
+            List<Scan> scans,
+            List<Long> putIntentIds,
+            ScanLimit limit,
+            long pauseNanos,
+            long skipTimeoutNanos) {
         return new PartitionRequest.ReadPartition(
                 partition.id(),
                 partition.extent(),
@@ -175,21 +190,29 @@ final class NodePartitionAccess implements PartitionAccess {
                 pauseNanos,
                 limit.stopBytes(),
                 limit.maxBytes(),
-                skipTimeoutNanos);
+                skipTimeoutNanos,
+                conflictCount,
+                putIntentIds);
     }
 
     private void sendRequest(PartitionRequest request, Consumer<Response> callback) {
-        services.router().callPartition(root, request, reply -> callback.accept(addContactedNodes(reply)));
+        services.router().callPartition(root, request, reply -> {
+            if (reply.response() instanceof Response.PartitionResult result && result.witness() != null) {
+                witnessesByArcId.put(request.arcId(), result.witness());
+            }
+            callback.accept(addContactedNodes(reply));
+        });
     }
 
     private static Response addContactedNodes(ArcReply reply) {
         return switch (reply.response()) {
             case Response.PartitionResult result ->
-                new Response.PartitionResult(
+                Response.PartitionResult.ofScans(
                         result.lastVersion(),
                         Router.mergeNodes(result.nodes(), reply.contactedNodes()),
                         result.results(),
-                        result.leaderHint());
+                        result.leaderHint(),
+                        result.intents());
             case Response.ErrorResponse refusal -> refusal.withNodes(reply.contactedNodes());
             default -> reply.response();
         };

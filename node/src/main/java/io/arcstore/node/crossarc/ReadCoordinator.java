@@ -7,7 +7,8 @@ import io.arcstore.node.crossarc.ReadRound.Query;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadConfirmer;
 import io.arcstore.node.read.ReadMemory;
-import io.arcstore.node.read.SkipDeadline;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
@@ -15,15 +16,12 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.routing.CommitPausePolicy;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves reads that span partitions. Equal reads that arrive during a {@link ReadRound} share the next one, so the load that a
@@ -44,13 +42,9 @@ final class ReadCoordinator {
     private final Map<RoundKey, List<Reader>> waitingReaders = new HashMap<>();
 
     /** Readers that accept only a small result do not wait for a round that builds a large one. */
-    private record RoundKey(Query query, boolean isSmallOnly, boolean acceptsSuspension) {}
+    private record RoundKey(Query query, boolean isSmallOnly) {}
 
-    private record Reader(
-            ReplyChannel channel,
-            @Nullable SkipDeadline skipDeadline,
-            BooleanSupplier isAbandoned,
-            Consumer<Response> responder) {}
+    private record Reader(ReplyChannel channel, BooleanSupplier isAbandoned, Consumer<Response> responder) {}
 
     ReadCoordinator(
             NodeContext context,
@@ -61,18 +55,27 @@ final class ReadCoordinator {
         this.context = context;
         this.replicas = replicas;
         this.services = new NodePartitionAccess.Services(
-                context.scheduler(), router, confirmer, new EmptyIntervals(context.scheduler(), router));
+                context.scheduler(),
+                router,
+                confirmer,
+                new EmptyIntervals(context.scheduler(), router),
+                new PrimaryCache());
         this.roundMemory = new ReadMemory(context.scheduler(), context.options().memory());
         this.scanMemory = scanMemory;
     }
 
     void onRead(Request.Read read, ReplyChannel channel, BooleanSupplier isAbandoned, Consumer<Response> responder) {
         context.counters().increment(Counter.CROSS_ARC_READS);
-        Query query = new Query(
-                Objects.requireNonNull(replicas.find(read.arcId())), Objects.requireNonNull(read.root()), read.scans());
-        SkipDeadline skipDeadline = SkipDeadline.findForRead(read, context.getNanos());
-        RoundKey key = new RoundKey(query, channel.getRequestClass() == RequestClass.SMALL, skipDeadline != null);
-        Reader reader = new Reader(channel, skipDeadline, isAbandoned, responder);
+        ArcReplica replica = replicas.find(read.arcId());
+        if (replica == null) {
+            // A read comes here also after a scan that has met an intent, and a move can end during that scan.
+            responder.accept(new ErrorResponses(context, replicas)
+                    .createNotOwner(read.arcId(), read.root(), "has no replica of"));
+            return;
+        }
+        Query query = new Query(replica, Objects.requireNonNull(read.root()), read.scans());
+        RoundKey key = new RoundKey(query, channel.getRequestClass() == RequestClass.SMALL);
+        Reader reader = new Reader(channel, isAbandoned, responder);
         List<Reader> waiting = waitingReaders.get(key);
         if (waiting == null ? waitingReaders.size() >= MAX_ROUNDS : waiting.size() >= MAX_WAITING_READS) {
             context.counters().increment(Counter.OVERLOAD_REFUSALS);
@@ -99,7 +102,6 @@ final class ReadCoordinator {
                         commitPausePolicy,
                         query,
                         channel,
-                        findSkipDeadline(readers),
                         () -> readers.stream()
                                 .allMatch(reader -> reader.isAbandoned().getAsBoolean()),
                         (response, releaseAction) -> {
@@ -110,16 +112,6 @@ final class ReadCoordinator {
                             new Delivery(query, response, releaseAction).sendResponses(readers);
                         })
                 .start();
-    }
-
-    /** Returns the earliest deadline of the readers that still wait, or null. */
-    private @Nullable SkipDeadline findSkipDeadline(List<Reader> readers) {
-        long nowNanos = context.getNanos();
-        return readers.stream()
-                .filter(reader -> !reader.isAbandoned().getAsBoolean())
-                .flatMap(reader -> Stream.ofNullable(reader.skipDeadline()))
-                .min(Comparator.comparingLong(deadline -> deadline.getRemainingNanos(nowNanos)))
-                .orElse(null);
     }
 
     /** Sends the response of a round to its readers, then releases its memory. Each copy of a large one needs a reservation. */

@@ -7,7 +7,6 @@ import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
 import io.arcstore.node.read.ReadMemory;
-import io.arcstore.node.read.SkipDeadline;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scan;
@@ -21,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats a {@link ReadAttempt} until one validates: with longer commit pauses after a conflict, and with a larger
@@ -32,10 +30,8 @@ final class ReadRound implements ReadMemory.Requester {
     private static final int MAX_ATTEMPTS = 8;
     private static final long LAYOUT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** From this attempt on, a read with long scans has the longest commit pause, and they must end within that. */
-    private static final int FIRST_LIMITED_ATTEMPT_INDEX = 2;
-
-    private static final long PAUSED_SKIP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    /** The keys of 10,000 matches exceed a partition's share of the medium size, and a sequential attempt would scan all documents again. */
+    private static final int FILTERED_COUNT_BYTES_FACTOR = 4;
 
     private final NodePartitionAccess.Services services;
     private final NodeContext context;
@@ -45,7 +41,6 @@ final class ReadRound implements ReadMemory.Requester {
     private final ReplyChannel channel;
     private final BiConsumer<Response, Runnable> callback;
     private final Set<String> contactedNodes = new LinkedHashSet<>();
-    private final @Nullable SkipDeadline skipDeadline;
     private final BooleanSupplier isAbandoned;
     private long reservedBytes;
     private Runnable releaseAction = () -> {};
@@ -66,7 +61,6 @@ final class ReadRound implements ReadMemory.Requester {
             CommitPausePolicy commitPausePolicy,
             Query query,
             ReplyChannel channel,
-            @Nullable SkipDeadline skipDeadline,
             BooleanSupplier isAbandoned,
             BiConsumer<Response, Runnable> callback) {
         this.services = services;
@@ -76,7 +70,6 @@ final class ReadRound implements ReadMemory.Requester {
         this.query = query;
         this.channel = channel;
         this.callback = callback;
-        this.skipDeadline = skipDeadline;
         this.isAbandoned = isAbandoned;
     }
 
@@ -128,34 +121,30 @@ final class ReadRound implements ReadMemory.Requester {
         }
         // A long scan would pause commits for long, so it first tries without a commit pause.
         boolean expectsSinglePartition = attemptIndex == 0 && Scan.isOneLongScan(query.scans());
-        new AttemptListener().attempt.start(query.scans(), partitions, expectsSinglePartition);
-    }
-
-    /** An attempt with a small reservation has no deadline, so its partitions refuse long scans. */
-    private @Nullable SkipDeadline findAttemptDeadline() {
-        if (skipDeadline == null || reservedBytes <= memory.getSmallBytes()) {
-            return null;
-        }
-        return attemptIndex < FIRST_LIMITED_ATTEMPT_INDEX
-                ? skipDeadline
-                : skipDeadline.limitTimeout(
-                        PAUSED_SKIP_TIMEOUT_NANOS >> (attemptIndex - FIRST_LIMITED_ATTEMPT_INDEX), context.getNanos());
+        new AttemptListener(partitions).attempt.start(query.scans(), expectsSinglePartition);
     }
 
     private final class AttemptListener implements ReadAttempt.Listener {
         private final long startNanos = context.getNanos();
         private final boolean isSequential = reservedBytes == ReadAttempt.SEQUENTIAL_BYTES;
-        private final @Nullable SkipDeadline attemptDeadline = findAttemptDeadline();
-        private final boolean isLong = isSequential || attemptDeadline != null;
+
+        /** With a small reservation, the partitions refuse long scans. */
+        private final boolean isLong = reservedBytes > memory.getSmallBytes();
+
         private final NodePartitionAccess access = new NodePartitionAccess(
                 services,
                 query.coordinatorArc(),
                 query.root(),
                 context.random().nextLong(),
                 commitPausePolicy.getPauseNanos(attemptIndex, isLong),
-                attemptDeadline,
-                isSequential);
-        private final ReadAttempt attempt = new ReadAttempt(access, reservedBytes, this);
+                isLong,
+                attemptIndex);
+        private final ReadAttempt attempt;
+
+        AttemptListener(List<Arc> partitions) {
+            attempt = new ReadAttempt(
+                    access, partitions, services.primaries().getPrimaries(query.scans()), reservedBytes, this);
+        }
 
         @Override
         public boolean isAbandoned() {
@@ -171,7 +160,15 @@ final class ReadRound implements ReadMemory.Requester {
                     .distinct()
                     .toList();
             callback.accept(
-                    new Response.ReadResult(context.topology().get().getEpoch(), 0, allNodes, results), releaseAction);
+                    new Response.ReadResult(
+                            context.topology().get().getEpoch(),
+                            0,
+                            allNodes,
+                            results,
+                            null,
+                            null,
+                            access.collectWitnesses(query.scans())),
+                    releaseAction);
         }
 
         @Override
@@ -189,10 +186,8 @@ final class ReadRound implements ReadMemory.Requester {
             if (errorResponse.code() == ErrorCode.STALE_EPOCH) {
                 repeatAttempt();
             } else if (errorResponse.code() == ErrorCode.TOO_LARGE && !isSequential) {
-                reserveAndAttempt(
-                        reservedBytes < memory.getMediumBytes()
-                                ? memory.getMediumBytes()
-                                : ReadAttempt.SEQUENTIAL_BYTES);
+                long parallelBytes = getMaxParallelBytes();
+                reserveAndAttempt(reservedBytes < parallelBytes ? parallelBytes : ReadAttempt.SEQUENTIAL_BYTES);
             } else {
                 // The hints of a partition would mislead the client about the coordinator arc.
                 refuseRead(errorResponse.code(), errorResponse.message());
@@ -204,6 +199,14 @@ final class ReadRound implements ReadMemory.Requester {
                 commitPausePolicy.recordAttempt(context.getNanos() - startNanos);
             }
         }
+    }
+
+    /** Returns the largest reservation of an attempt that reads its partitions in parallel. */
+    private long getMaxParallelBytes() {
+        boolean hasFilteredCount = query.scans().stream()
+                .anyMatch(scan ->
+                        scan.countsDocuments() && !scan.getSelection().where().isEmpty());
+        return memory.getMediumBytes() * (hasFilteredCount ? FILTERED_COUNT_BYTES_FACTOR : 1);
     }
 
     private void repeatAttempt() {

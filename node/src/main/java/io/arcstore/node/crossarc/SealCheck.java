@@ -8,7 +8,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** Confirms on the local replica of a coordinator arc that it has committed no transaction above {@code sealIndex}. */
+/** Confirms on the local replica of a coordinator arc that it has not invalidated the seals above {@code sealIndex}. */
 final class SealCheck extends ReadBarrier {
     private final Position root;
     private final long sealIndex;

@@ -5,11 +5,15 @@ import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.PeerCalls;
 import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.PartitionStep;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.RaftNode;
+import io.arcstore.routing.Router;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards a step that {@linkplain PartitionStep#needsLeader needs the leader} from a follower to its leader, and again to each new
- * one. A client sends such a step to a follower when its hint is stale or the leader is late, so the follower also {@linkplain
+ * one. A client sends such a step to a follower when the leader is unknown or late, so the follower also {@linkplain
  * RaftNode#checkLeader checks} that leader.
  *
  * <p>Safety: the leader receives the request after the client has sent it, and the client receives the leader's result unchanged. A
@@ -44,25 +48,31 @@ final class StepForwarder {
         this.maxResultBytes = maxResultBytes;
     }
 
-    /** Either passes the result of another node to {@code responder} or runs {@code localRead}, perhaps at once. */
+    /** Either passes the result of another node to {@code responder} or passes a responder to {@code localRead}, perhaps at once. */
     void routeStep(
             ArcReplica replica,
             Request.Read read,
             Request.@Nullable TentativeRead tentativeRead,
             Consumer<Response> responder,
-            Runnable localRead) {
+            Consumer<Consumer<Response>> localRead) {
         PartitionStep step = Objects.requireNonNull(read.partitionStep());
         if (!step.needsLeader() || replica.getRaft().isEstablishedLeader() || pendingCount >= MAX_PENDING_STEPS) {
-            localRead.run();
+            localRead.accept(responder);
             return;
         }
         Request.Read copy = new Request.Read(
-                read.arcId(), read.arcEpoch(), read.root(), read.scans(), step.createForwardedCopy(maxResultBytes));
+                read.arcId(), read.arcEpoch(), read.root(), read.scans(), step.createCopyForLeader(maxResultBytes));
         Request request = tentativeRead == null
                 ? copy
                 : new Request.TentativeRead(copy, tentativeRead.confirmingVoterId(), tentativeRead.isLogProbed());
         pendingCount++;
         new PendingStep(replica, request, responder, localRead).forwardToLeader();
+    }
+
+    /** The leader of such an arc is late because of the arc itself. A successor would be too, and would first have to repeat the aborted attempts. */
+    private static boolean isBusyWithTransactions(ArcReplica replica) {
+        ArcStateMachine machine = replica.findMachine();
+        return machine != null && machine.getTransactionRows().isBusy();
     }
 
     private final class PendingStep {
@@ -71,13 +81,20 @@ final class StepForwarder {
         private final Consumer<Response> responder;
         private final Runnable localRead;
         private final long deadlineNanos = scheduler.getNanos() + TIMEOUT_NANOS;
+
+        private final List<String> calledNodeIds = new ArrayList<>(1);
         private boolean isComplete;
 
-        PendingStep(ArcReplica replica, Request request, Consumer<Response> responder, Runnable localRead) {
+        PendingStep(
+                ArcReplica replica,
+                Request request,
+                Consumer<Response> responder,
+                Consumer<Consumer<Response>> localRead) {
             this.replica = replica;
             this.request = request;
-            this.responder = responder;
-            this.localRead = localRead;
+
+            this.responder = response -> responder.accept(addCalledNodes(response));
+            this.localRead = () -> localRead.accept(this.responder);
         }
 
         void forwardToLeader() {
@@ -88,9 +105,13 @@ final class StepForwarder {
             }
             String leaderId = raft.getLeaderId();
             if (leaderId != null && !raft.isLeader()) {
+
+                calledNodeIds.add(leaderId);
                 counters.increment(Counter.FORWARDED_STEPS);
                 calls.call(leaderId, request, TIMEOUT_NANOS, response -> onResponse(leaderId, response));
-                raft.checkLeader();
+                if (!isBusyWithTransactions(replica)) {
+                    raft.checkLeader();
+                }
             }
             replica.await(
                     () -> isForwardingOver() || !Objects.equals(raft.getLeaderId(), leaderId),
@@ -116,6 +137,27 @@ final class StepForwarder {
             } else if (content instanceof Response.ErrorResponse error && error.code() != ErrorCode.OUTCOME_UNKNOWN) {
                 completeOnce(localRead);
             }
+        }
+
+        /** A leader that has not answered has also taken part in the read. */
+        private Response addCalledNodes(Response response) {
+            return switch (response) {
+                case Response.ReadResult result -> addCalledNodes(result);
+                case Response.TentativeResult tentative ->
+                    new Response.TentativeResult(
+                            addCalledNodes(tentative.result()),
+                            tentative.leaderTerm(),
+                            tentative.confirmingVoterIncarnationId(),
+                            tentative.otherVoterIncarnationId(),
+                            tentative.coveredIndex(),
+                            tentative.isNodeSlow());
+                case Response.ErrorResponse error -> error.withNodes(Router.mergeNodes(error.nodes(), calledNodeIds));
+                default -> response;
+            };
+        }
+
+        private Response.ReadResult addCalledNodes(Response.ReadResult result) {
+            return result.withNodes(Router.mergeNodes(result.nodes(), calledNodeIds));
         }
 
         private void completeOnce(Runnable completion) {

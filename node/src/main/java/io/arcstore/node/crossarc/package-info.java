@@ -1,4 +1,4 @@
-/** Reads and writes that span the partitions of a split root. An owner of the root's coordinator arc coordinates them. */
+/** Reads that span the partitions of a split root, and their seals. An owner of the root's coordinator arc coordinates them. */
 @NullMarked
 package io.arcstore.node.crossarc;
 

@@ -113,6 +113,11 @@ public final class DurableReplica {
         return areSlicesRetained || hasLostEntries() ? disconnectedSlices : List.of();
     }
 
+    /** Returns whether the log must keep this replica and all its records, because they can be the last copy of writes. */
+    public boolean hasUnsavedSlices() {
+        return !listDisconnectedSlices().isEmpty();
+    }
+
     /** Keeps the result of {@link #listDisconnectedSlices} until {@link #releaseDisconnectedSlices}, also after a repair. */
     public void retainDisconnectedSlices() {
         areSlicesRetained |= hasLostEntries();

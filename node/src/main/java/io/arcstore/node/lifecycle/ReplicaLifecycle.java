@@ -210,9 +210,7 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
         for (DurableReplica replica : listReplicasWithLog()) {
             unloadedBytes += replica.getLog().getUnloadedBytes(getCoveredIndex(replica));
         }
-        if (unloadedBytes > maxEntryBytes
-                || replicas.values().stream()
-                        .anyMatch(replica -> !replica.listDisconnectedSlices().isEmpty())) {
+        if (unloadedBytes > maxEntryBytes || replicas.values().stream().anyMatch(DurableReplica::hasUnsavedSlices)) {
             return false;
         }
         listReplicasWithLog().forEach(replica -> replica.getLog().loadCommands());
@@ -287,7 +285,7 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
 
     private void finishDestructions() {
         List<DurableReplica> destroying = replicas.values().stream()
-                .filter(replica -> replica.state == ReplicaState.DESTROYING)
+                .filter(replica -> replica.state == ReplicaState.DESTROYING && !replica.hasUnsavedSlices())
                 .toList();
         if (isFlushing || destroying.isEmpty()) {
             return;

@@ -8,7 +8,6 @@ import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.node.state.ArcState;
-import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
@@ -17,21 +16,23 @@ import io.arcstore.protocol.wire.Codec;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents of a node that belong to no replica, such as those of the child arcs of a split that it has skipped. They have no
+ * The documents and rows of a node that belong to no replica, such as those of the child arcs of a split that it has skipped. They have no
  * Raft instance and serve no read. They become a replica only if an operator recovers an arc that has no other.
  *
  * <p>Every discarded replica passes through here, so one rule governs all deletions: documents are deleted only when a complete
  * snapshot replaces them, or when a topology at least as new as their replica places them elsewhere.
  *
- * <p>A range is stored as a partial snapshot with a negative arc id. Release 0.2.0 deletes those at its start, as it must, since it
- * would install a snapshot over their documents.
+ * <p>A range is stored as a partial snapshot with a negative arc id.
  */
 public final class RetainedRanges {
     private final String nodeId;
     private final BufferedStore store;
+    private final Supplier<List<Extent>> replicaExtents;
 
     /**
      * The move epoch of each descriptor is the oldest epoch whose topology may delete the range. Its first index and its revision
@@ -41,7 +42,9 @@ public final class RetainedRanges {
 
     private long lastRangeId;
 
-    public RetainedRanges(String nodeId, BufferedStore store) {
+    /** {@code replicaExtents} supplies the extents that replicas and their snapshots occupy. */
+    public RetainedRanges(String nodeId, BufferedStore store, Supplier<List<Extent>> replicaExtents) {
+        this.replicaExtents = replicaExtents;
         this.nodeId = nodeId;
         this.store = store;
     }
@@ -54,13 +57,27 @@ public final class RetainedRanges {
                 ranges.add(arc);
                 lastRangeId = Math.min(lastRangeId, arc.id());
             } else {
-                ArcStateMachine.deleteDocuments(store, arc);
+                PartialSnapshots.deleteSnapshot(store, arc);
             }
         }
     }
 
     public List<Extent> listExtents() {
         return ranges.stream().map(Arc::extent).toList();
+    }
+
+    /** Returns the extents of all replicas, snapshots and retained ranges. The node keeps nothing outside them. */
+    public List<Extent> listOccupiedExtents() {
+        return Stream.concat(replicaExtents.get().stream(), listExtents().stream())
+                .toList();
+    }
+
+    /** Deletes the rows of {@code extent} that no occupied extent contains. Rows have no key prefix, so stripes can lie among them. */
+    public void purgeUnownedRows(Extent extent) {
+        List<Extent> spared = listOccupiedExtents().stream()
+                .filter(occupied -> occupied.interval().overlaps(extent.interval()))
+                .toList();
+        store.add(new StoreOperation.PurgeRows(extent, spared), 0);
     }
 
     public boolean overlaps(Extent extent) {
@@ -83,15 +100,6 @@ public final class RetainedRanges {
                 .map(range -> new RetainedRange(range.firstIndex(), range.revision()))
                 .findFirst()
                 .orElse(null);
-    }
-
-    /** Returns the highest {@code minEpoch} of the ranges that hold a part of {@code extent}, or 0. */
-    public long getLatestEpoch(Extent extent) {
-        return ranges.stream()
-                .filter(range -> holdsPartOf(range, extent))
-                .mapToLong(Arc::moveEpoch)
-                .max()
-                .orElse(0);
     }
 
     /** Hands the documents of {@code extent} over to a state machine that the caller stores in the same batch. */
@@ -119,7 +127,7 @@ public final class RetainedRanges {
         store.putMetadata(createKey(range), Codec.of(Arc.class).encode(range));
     }
 
-    /** Deletes what a complete snapshot of {@code extent} replaces. */
+    /** Deletes what a complete snapshot of {@code extent} replaces, except for the rows of an extent that is already occupied. */
     public void deleteReplaced(Extent extent) {
         for (Arc range : List.copyOf(ranges)) {
             if (range.extent().overlaps(extent)) {
@@ -136,7 +144,7 @@ public final class RetainedRanges {
     }
 
     /** Returns the intervals that {@code topology} deletes from a range with {@code extent} and {@code minEpoch}. */
-    public List<Interval> listUnplacedIntervals(Extent extent, long minEpoch, Topology topology) {
+    private List<Interval> listUnplacedIntervals(Extent extent, long minEpoch, Topology topology) {
         if (minEpoch > topology.getEpoch()) {
             return List.of();
         }
@@ -161,6 +169,7 @@ public final class RetainedRanges {
         }
         parts.forEach(part -> store.add(new StoreOperation.DeleteInterval(range.id(), extent.getKeyPrefix(), part), 0));
         removeParts(range, parts);
+        parts.forEach(part -> purgeUnownedRows(new Extent(part, extent.stripe())));
     }
 
     private void removeParts(Arc range, List<Interval> parts) {

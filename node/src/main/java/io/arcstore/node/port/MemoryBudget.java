@@ -23,6 +23,8 @@ public record MemoryBudget(
     /** The smallest {@code --memory} that holds the JVM and requests of the sizes in {@link Limits}. */
     public static final long MIN_PROCESS_BYTES = 512 << 20;
 
+    private static final long MIN_RESULT_VALUE_BYTES = 16 << 10;
+
     /** The heap at {@link #MIN_PROCESS_BYTES}. */
     public static final long MIN_HEAP_BYTES = 216 << 20;
 
@@ -92,6 +94,11 @@ public record MemoryBudget(
     /** Returns the size of recorded write results above which they expire early. Above twice that they are trimmed. */
     public long getWriteResultBytes() {
         return deduplicationBytes;
+    }
+
+    /** Returns the limit of the counter values and documents that are kept for retries. */
+    public long getResultValueBytes() {
+        return Math.max(MIN_RESULT_VALUE_BYTES, deduplicationBytes / 2);
     }
 
     public long getIdempotencyKeyBytes() {

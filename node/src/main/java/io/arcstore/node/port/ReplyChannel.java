@@ -1,6 +1,9 @@
 package io.arcstore.node.port;
 
+import io.arcstore.model.RootDepths;
 import io.arcstore.protocol.RequestClass;
+import io.arcstore.protocol.write.Statement;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The connection on which a response will leave. A node builds a large result only when its channel can take it. */
@@ -18,6 +21,11 @@ public interface ReplyChannel {
         return RequestClass.MIXED;
     }
 
+    /** Returns whether the receiver decompresses documents, so that a read need not. */
+    default boolean acceptsCompression() {
+        return false;
+    }
+
     /** Returns how long the receiver waits for the result of a read. */
     default long getReadTimeoutNanos() {
         return DEFAULT_READ_TIMEOUT_NANOS;
@@ -28,8 +36,16 @@ public interface ReplyChannel {
         return 0;
     }
 
+    /** Returns whether an I/O thread has found the write that is starting, with these very {@code statements}, valid under {@code rootDepths}. */
+    default boolean hasValidated(List<Statement> statements, RootDepths rootDepths) {
+        return false;
+    }
+
     /** Returns whether no response can arrive any more. */
     default boolean isClosed() {
         return false;
     }
+
+    /** Precedes the translation of a write's deadline from {@link #getClockMillis} to the clock of another node. */
+    default void onDeadlineTranslated() {}
 }

@@ -21,6 +21,7 @@ import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.storage.api.DamagedDataException;
+import io.arcstore.storage.api.StoreSnapshot;
 import io.arcstore.storage.api.StoreView;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,7 @@ public final class ArcScanner {
     private final ReadMemory memory;
     private final PageActivity pages;
     private final BulkPacer pacer;
+    private final LongScanThreads longScanThreads = new LongScanThreads();
     private final int sliceStepCount;
 
     public ArcScanner(NodeContext context) {
@@ -56,6 +58,10 @@ public final class ArcScanner {
 
     public ReadMemory getMemory() {
         return memory;
+    }
+
+    BufferedStore getStore() {
+        return context.store();
     }
 
     public PageActivity getPageActivity() {
@@ -73,17 +79,83 @@ public final class ArcScanner {
             ScanLimit limit,
             BoundedScan.Caller caller,
             Consumer<List<ScanResult>> onResults) {
+        if (Scan.findIndex(scans) != null) {
+            new IndexRead(context, machine, scans.getFirst(), caller, sliceStepCount)
+                    .startScan(memory, limit, onResults);
+            return;
+        }
         if (root == null) {
             new BoundedScan(memory, scans, EXPORT_LIMIT, new ArcRead(machine, null, scans, caller), caller, onResults)
                     .start(memory.getMediumBytes());
             return;
         }
         scanRoot(machine, root, scans, limit, caller, results -> {
-            if (ReplyBytes.sumResults(results) <= memory.getSmallBytes()) {
-                pages.countSmallRead();
-            }
+            countPage(results);
             onResults.accept(results);
         });
+    }
+
+    /** Returns the results of scans inside {@code root} if the cache holds all that they need. Any thread may call it. */
+    @Nullable
+    List<ScanResult> scanCache(Keyspace keyspace, Position root, List<Scan> scans, boolean allowsCompressed) {
+        List<ScanResult> cached = context.store().scanCache(keyspace, root.getRootHash(), scans, allowsCompressed);
+        if (cached != null) {
+            context.counters().increment(Counter.CACHE_HITS);
+        }
+        return cached;
+    }
+
+    /**
+     * Starts a small read of the store, unless it would have to wait for memory. Any thread may call it.
+     *
+     * @param onResults runs on the thread of {@code caller}. It gets null if the results are not small, need a long scan, or are damaged
+     */
+    boolean tryScanStore(
+            Keyspace keyspace,
+            Arc arc,
+            Position root,
+            List<Scan> scans,
+            ReadCaller caller,
+            Consumer<@Nullable List<ScanResult>> onResults) {
+        if (!isCacheable(arc, root, scans) || !memory.tryReserveSmallBytes()) {
+            return false;
+        }
+        context.counters().increment(Counter.CACHE_MISSES);
+        ScanLimit limit = new ScanLimit(ScanLimit.FULL_REPLY.stopBytes(), memory.getSmallBytes());
+        context.store()
+                .scanRootDetached(
+                        keyspace,
+                        root.getRootHash(),
+                        scans,
+                        limit,
+                        getPageStepCount(scans),
+                        caller.acceptsCompression(),
+                        outcome -> caller.postTask(() -> {
+                            onResults.accept(
+                                    outcome.orElse(null) instanceof ScanOutcome.Results(List<ScanResult> results)
+                                            ? results
+                                            : null);
+                            memory.releaseSmallBytes();
+                        }));
+        return true;
+    }
+
+    /** Takes note of the results of a read of one root. Any thread may call it. */
+    void countPage(List<ScanResult> results) {
+        // A series of long counts must not yield to itself.
+        if (ReplyBytes.sumResults(results) <= memory.getSmallBytes()
+                && (results.isEmpty() || results.getLast().count() == 0)) {
+            pages.countSmallRead();
+        }
+    }
+
+    /** On a thread that serves pages, a filter decodes at most as many documents as a small reply can have. */
+    private int getPageStepCount(List<Scan> scans) {
+        return Scan.hasSelection(scans) ? sliceStepCount / 4 : sliceStepCount;
+    }
+
+    private static boolean isCacheable(Arc arc, Position root, List<Scan> scans) {
+        return !Scan.isOneLongScan(scans) || arc.extent().encloses(Interval.ofSubtree(root));
     }
 
     /** Tries to cache what {@code scans} select in {@code root}, if that is small, and then yields a lower bound of its size. */
@@ -125,7 +197,7 @@ public final class ArcScanner {
             ScanLimit limit,
             BoundedScan.Caller caller,
             Consumer<List<ScanResult>> onResults) {
-        List<ScanResult> cached = context.store().scanCache(machine.getKeyspace(), root.getRootHash(), scans);
+        List<ScanResult> cached = scanCache(machine.getKeyspace(), root, scans, true);
         if (cached == null) {
             boolean isLarge = caller.getChannel().getRequestClass() == RequestClass.LARGE;
             new BoundedScan(memory, scans, limit, new ArcRead(machine, root, scans, caller), caller, onResults)
@@ -134,7 +206,6 @@ public final class ArcScanner {
                 && ReplyBytes.sumResults(cached) > limit.maxBytes()) {
             caller.onTooLarge(ReplyBytes.sumResults(cached));
         } else {
-            context.counters().increment(Counter.CACHE_HITS);
             onResults.accept(cached);
         }
     }
@@ -175,30 +246,47 @@ public final class ArcScanner {
 
         private void startRun(ScanLimit limit, boolean isLong, Consumer<Optional<ScanOutcome>> callback) {
             BufferedStore store = context.store();
-            if (isLong) {
+            if (isLong || (root == null && Scan.hasSelection(scans))) {
+                StoreSnapshot snapshot = store.openSnapshot();
+                int concurrency = longScanThreads.startScan(snapshot.getConcurrency(), pages.isActive());
+                Consumer<Optional<ScanOutcome>> onScanned = outcome -> {
+                    longScanThreads.endScan();
+                    callback.accept(outcome);
+                };
                 new SlicedScan(
-                                store.openSnapshot(),
+                                snapshot,
                                 keyspace.keyPrefix(),
                                 sliceStepCount,
+                                concurrency,
                                 this::isAbandoned,
-                                this::isSkipTimeoutExpired,
-                                callback)
-                        .runScans(scans, limit);
+                                onScanned)
+                        .runScans(
+                                scans,
+                                limit,
+                                WorkLimit.countSlices(
+                                        machine.getArc(),
+                                        root != null,
+                                        scans,
+                                        caller.getConflictCount(),
+                                        sliceStepCount));
             } else if (root == null) {
                 store.readSnapshot(createTask(limit), callback);
-            } else if (Scan.isOneLongScan(scans) && !machine.getArc().extent().encloses(Interval.ofSubtree(root))) {
+            } else if (!isCacheable(machine.getArc(), root, scans)) {
                 store.readRoots(keyspace.keyPrefix(), new long[] {root.getRootHash()}, createTask(limit), callback);
             } else {
                 context.counters().increment(Counter.CACHE_MISSES);
-                store.scanRoot(keyspace, root.getRootHash(), scans, limit, sliceStepCount, callback);
+                // Misses overflow to the event loop under load, where plain text would double their cost; see
+                // journal/page-tail.md.
+                boolean keepsCompression = caller.acceptsCompression() && limit.maxBytes() <= memory.getSmallBytes();
+                store.scanRoot(
+                        keyspace,
+                        root.getRootHash(),
+                        scans,
+                        limit,
+                        getPageStepCount(scans),
+                        keepsCompression,
+                        callback);
             }
-        }
-
-        private boolean isSkipTimeoutExpired() {
-            SkipDeadline deadline = caller.findSkipDeadline();
-            return deadline != null
-                    && deadline.isExpired(context.getNanos())
-                    && context.topology().getVersion().enabled() >= ScanResult.Suspension.FORMAT_VERSION;
         }
 
         private boolean isAbandoned() {
@@ -207,7 +295,7 @@ public final class ArcScanner {
 
         private Function<StoreView, Optional<ScanOutcome>> createTask(ScanLimit limit) {
             return DamagedDataException.catchIn(
-                    view -> ScanExecutor.runSlice(view, keyspace.keyPrefix(), scans, limit, sliceStepCount));
+                    view -> ScanExecutor.runSlice(view, keyspace.keyPrefix(), scans, limit, getPageStepCount(scans)));
         }
     }
 

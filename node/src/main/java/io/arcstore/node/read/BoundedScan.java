@@ -6,10 +6,10 @@ import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.Selection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the store under growing reservations of a {@link ReadMemory}, until the results fit one. */
 public record BoundedScan(
@@ -20,7 +20,7 @@ public record BoundedScan(
         Caller caller,
         Consumer<List<ScanResult>> onResults) {
 
-    /** One run of the scans. It yields nothing if the store cannot be read. One that {@code isLong} is suspended only at its deadline. */
+    /** One run of the scans. It yields nothing if the store cannot be read. One that {@code isLong} is suspended only if it is abandoned. */
     public interface StoreRead {
         void readStore(ScanLimit limit, boolean isLong, Consumer<Optional<ScanOutcome>> callback);
     }
@@ -34,9 +34,19 @@ public record BoundedScan(
             return false;
         }
 
-        /** Returns when long scans end with a {@link ScanResult.Suspension}, or null if the caller accepts none. */
-        default @Nullable SkipDeadline findSkipDeadline() {
-            return null;
+        /** Returns whether the scans may take several slices, and end with a {@link ScanResult.Suspension}, even if their limit is small. */
+        default boolean allowsLongScan() {
+            return false;
+        }
+
+        /** Returns how many earlier attempts of the larger read have failed because a partition has changed. */
+        default int getConflictCount() {
+            return 0;
+        }
+
+        /** Returns whether the results can leave the node compressed. Otherwise the event loop would have to decompress them. */
+        default boolean acceptsCompression() {
+            return false;
         }
 
         /** Returns whether writes wait for these scans, which must then end before their commit pause does. */
@@ -62,8 +72,8 @@ public record BoundedScan(
                         caller.onUnreadable();
                     } else if (outcome.get() instanceof ScanOutcome.TooLarge(long minBytes)) {
                         repeatScan(minBytes, isContinuation || byteCount > memory.getSmallBytes(), isLong);
-                    } else if (outcome.get() instanceof ScanOutcome.Suspended) {
-                        onSuspended(isLong);
+                    } else if (outcome.get() instanceof ScanOutcome.Suspended suspended) {
+                        onSuspended(isLong, suspended.byteCount());
                     }
                 });
         if (isLong) {
@@ -85,16 +95,24 @@ public record BoundedScan(
         }
     }
 
-    /** A caller without a deadline that allows less than one document expects a small read, and has a slower path for the others. */
-    private void onSuspended(boolean isLong) {
+    /** A caller that allows no long scan and less than one document expects a small read, and has a slower path for the others. */
+    private void onSuspended(boolean isLong, long selectedBytes) {
         if (isLong) {
-            caller.onRefused(ErrorCode.UNAVAILABLE, "has not skipped all deeper documents within the timeout in");
+            caller.onRefused(ErrorCode.UNAVAILABLE, "has not finished a long scan within the timeout in");
         } else if (caller.getChannel().getRequestClass() == RequestClass.SMALL
-                || (limit.maxBytes() < ScanLimit.MAX_DOCUMENT_REPLY_BYTES && caller.findSkipDeadline() == null)) {
+                || (limit.maxBytes() < ScanLimit.MAX_DOCUMENT_REPLY_BYTES && !caller.allowsLongScan())) {
             caller.onTooLarge(0);
         } else {
-            reserveAndScan(Math.min(memory.getSmallBytes(), limit.maxBytes()), caller.isContinuation(), true);
+            long byteCount = selectedBytes > 0 && hasUnlimitedKeys() ? memory.getMediumBytes() : memory.getSmallBytes();
+            reserveAndScan(Math.min(byteCount, limit.maxBytes()), caller.isContinuation(), true);
         }
+    }
+
+    /** A partition returns the keys for a count of its root. If its first slice has a match, they are likely to exceed the small size. */
+    private boolean hasUnlimitedKeys() {
+        return scans.stream()
+                .anyMatch(scan -> scan.getSelection().output() == Selection.Output.KEYS
+                        && (long) scan.limit() * ScanLimit.DOCUMENT_OVERHEAD_BYTES > ScanLimit.FULL_REPLY.maxBytes());
     }
 
     private long getMaxBytes() {

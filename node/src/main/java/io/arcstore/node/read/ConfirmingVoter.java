@@ -3,9 +3,11 @@ package io.arcstore.node.read;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
+import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.ErrorResponses;
+import io.arcstore.node.replica.PublishedReplica;
+import io.arcstore.node.replica.PublishedReplicas;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.protocol.PeerMessage.ReadProbe;
 import io.arcstore.protocol.PeerMessage.ReadProbeReply;
@@ -15,9 +17,11 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.RaftNode;
+import io.arcstore.raft.RecentKeys;
 import io.arcstore.raft.Voter;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers read probes from memory. */
 public final class ConfirmingVoter {
@@ -27,12 +31,15 @@ public final class ConfirmingVoter {
     /** How far back a log is searched for entries that affect a read. */
     static final int MAX_SCANNED_ENTRIES = 2048;
 
-    /** How many committed entries the probe of a client searches. It rejects the result of a reader that lags further. */
-    private static final int MAX_READER_LAG_ENTRIES = 32;
-
     private static final ProbeAnswer NO_REPLICA = new ProbeAnswer(Voter.DEMOTED, 0, 0, 0, 0);
 
-    private ConfirmingVoter() {}
+    private final PublishedReplicas publishedReplicas;
+    private final Counters counters;
+
+    public ConfirmingVoter(PublishedReplicas publishedReplicas, Counters counters) {
+        this.publishedReplicas = publishedReplicas;
+        this.counters = counters;
+    }
 
     public static void answerProbe(NodeContext context, ReplicaRegistry replicas, String peerId, ReadProbe probe) {
         List<ProbeAnswer> answers = new ArrayList<>(probe.queries().size());
@@ -46,32 +53,23 @@ public final class ConfirmingVoter {
         context.outbox().send(peerId, new ReadProbeReply(probe.round(), answers));
     }
 
-    public static Response answerClientProbe(NodeContext context, ReplicaRegistry replicas, Request.Probe probe) {
+    /** Answers from the published state, so any thread may call it. */
+    public Response answerClientProbe(Request.Probe probe, boolean isNodeSlow, @Nullable String leaderHint) {
         if (probe.arcId() != Arc.CONTROLLER_ID && !probe.isLeaderQuery()) {
-            context.counters().increment(Counter.READ_CONFIRMATIONS);
+            counters.increment(Counter.READ_CONFIRMATIONS);
         }
-        boolean isNodeSlow = context.peers().isSlow(context.nodeId());
-        ArcReplica replica = replicas.find(probe.arcId());
+        PublishedReplica replica = publishedReplicas.find(probe.arcId());
         if (replica == null) {
             return new Response.ProbeResult(Voter.DEMOTED, 0, 0, isNodeSlow);
         }
-        RaftNode raft = replica.getRaft();
-        long requiredIndex = probe.position() == null ? 0 : findRequiredIndex(raft.getLog(), probe.position());
-        String leaderHint =
-                probe.isLeaderQuery() ? new ErrorResponses(context, replicas).findLiveLeader(replica) : null;
+        PublishedReplica.LogState log = replica.getLogState();
+        long requiredIndex = probe.position() == null ? 0 : findRequiredIndex(log.keys(), probe.position());
         return new Response.ProbeResult(
-                raft.getSelf().incarnationId(), raft.getTerm(), requiredIndex, isNodeSlow, leaderHint);
+                replica.getSelf().incarnationId(), log.term(), requiredIndex, isNodeSlow, leaderHint);
     }
 
-    /** The client does not know the reader's applied index yet, so all entries below the searched ones count as affecting. */
-    private static long findRequiredIndex(RaftLog log, Position position) {
-        if (position.equals(ANY_ROOT)) {
-            return log.getLastIndex();
-        }
-        long lastUnsearchedIndex = Math.max(1, log.getCommitIndex() - MAX_READER_LAG_ENTRIES);
-        return Math.max(
-                lastUnsearchedIndex,
-                log.findLastAffectingWithCompacted(position.getRootHash(), lastUnsearchedIndex, MAX_SCANNED_ENTRIES));
+    private static long findRequiredIndex(RecentKeys keys, Position position) {
+        return position.equals(ANY_ROOT) ? keys.getLastIndex() : keys.findAffectingBound(position.getRootHash(), 1);
     }
 
     private static ProbeAnswer answerQuery(RaftNode raft, ProbeQuery query) {

@@ -8,7 +8,6 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.Membership;
-import io.arcstore.raft.Voter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +42,9 @@ public abstract class ReadBarrier {
     /** The term of an attempt by an established leader, or 0. */
     long leaderTerm;
 
-    /** The voter that the current attempt counts as confirmed because the client probes it, or null. */
+    /** The voters of which the current attempt counts one as confirmed, because the client probes it, or null. */
     @Nullable
-    Voter clientConfirmingVoter;
-
-    /** Another voter instance that forms a quorum with this replica, or 0. */
-    long otherVoterIncarnationId;
+    ClientQuorum clientQuorum;
 
     /** The applied index at which the barrier last passed. A scan that starts then may miss any later entry. */
     long passedIndex;
@@ -88,19 +84,7 @@ public abstract class ReadBarrier {
 
     /** Returns {@code result}, as a tentative one if the barrier has passed on the condition that the client's confirming voter confirms it. */
     protected final Response createResponse(Response.ReadResult result, boolean isNodeSlow) {
-        return clientConfirmingVoter == null
-                ? result
-                : new Response.TentativeResult(
-                        result,
-                        leaderTerm,
-                        clientConfirmingVoter.incarnationId(),
-                        otherVoterIncarnationId,
-                        getCoveredIndex(),
-                        isNodeSlow);
-    }
-
-    private long getCoveredIndex() {
-        return leaderTerm == 0 ? passedIndex : 0;
+        return clientQuorum == null ? result : clientQuorum.createResult(result, leaderTerm, passedIndex, isNodeSlow);
     }
 
     /**

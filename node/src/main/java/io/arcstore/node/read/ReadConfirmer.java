@@ -1,5 +1,7 @@
 package io.arcstore.node.read;
 
+import static io.arcstore.node.read.ClientQuorum.ANY_INCARNATION_ID;
+
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -41,7 +43,6 @@ public final class ReadConfirmer {
 
     private static final int MAX_PROBING_BARRIERS = 16_384;
     private static final int BEST_CONFIRMING_VOTER_SCORE = 4;
-    private static final long ANY_INCARNATION_ID = Voter.DEMOTED;
 
     private final NodeContext context;
     private final DeferredTask sweepTask;
@@ -206,8 +207,7 @@ public final class ReadConfirmer {
      * uncommitted entry for the root probes by itself, because the answer may carry the commit index.
      */
     private void delegateProbeToClient(ReadBarrier barrier) {
-        barrier.clientConfirmingVoter = null;
-        barrier.otherVoterIncarnationId = 0;
+        barrier.clientQuorum = null;
         String confirmingVoterId = barrier.findClientConfirmingVoterId();
         if (confirmingVoterId == null
                 || (barrier.leaderTerm == 0
@@ -217,21 +217,13 @@ public final class ReadConfirmer {
             return;
         }
         Membership membership = Objects.requireNonNull(barrier.membership);
-        int ownVoters = barrier.confirmedVoters;
-        for (int index = 0; index < membership.voters().size(); index++) {
-            Voter voter = membership.getVoter(index);
-            int voters = voter.isDemoted() ? 0 : findVoterBits(barrier, voter.nodeId(), voter.incarnationId());
-            if ((voters & ~ownVoters) == 0 || !membership.isQuorum(ownVoters | voters)) {
-                continue;
-            }
-            if (voter.nodeId().equals(confirmingVoterId)) {
-                context.counters().increment(Counter.TENTATIVE_READS);
-                barrier.clientConfirmingVoter = voter;
-                barrier.confirmedVoters |= voters;
-                barrier.addNode(confirmingVoterId);
-            } else {
-                barrier.otherVoterIncarnationId = voter.incarnationId();
-            }
+        ClientQuorum quorum = ClientQuorum.find(membership, barrier.confirmedVoters, confirmingVoterId);
+        if (quorum != null) {
+            context.counters().increment(Counter.TENTATIVE_READS);
+            barrier.clientQuorum = quorum;
+            barrier.confirmedVoters |= findVoterBits(
+                    barrier, confirmingVoterId, quorum.probedVoter().incarnationId());
+            barrier.addNode(confirmingVoterId);
         }
     }
 
@@ -289,19 +281,8 @@ public final class ReadConfirmer {
         return true;
     }
 
-    /** Returns the bit set of the active voters of a node that have {@code incarnationId}. */
     private static int findVoterBits(ReadBarrier barrier, String nodeId, long incarnationId) {
-        Membership membership = Objects.requireNonNull(barrier.membership);
-        int voters = 0;
-        for (int index = 0; index < membership.getVoterCount(); index++) {
-            Voter voter = membership.getVoter(index);
-            if (!voter.isDemoted()
-                    && (incarnationId == ANY_INCARNATION_ID || voter.incarnationId() == incarnationId)
-                    && voter.nodeId().equals(nodeId)) {
-                voters |= 1 << index;
-            }
-        }
-        return voters;
+        return ClientQuorum.findVoterBits(Objects.requireNonNull(barrier.membership), nodeId, incarnationId);
     }
 
     /** Prefers a responsive confirming voter, then one that the client has contacted, then one that is not slow, then one that gets a frame anyway. */

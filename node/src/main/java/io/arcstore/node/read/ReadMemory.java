@@ -74,6 +74,15 @@ public final class ReadMemory {
         }
     }
 
+    /** Reserves the small size, unless that would need a wait. Any thread may call it, and then {@link #releaseSmallBytes}. */
+    boolean tryReserveSmallBytes() {
+        return smallQueue.tryReserveBytes(smallBytes);
+    }
+
+    void releaseSmallBytes() {
+        smallQueue.releaseBytes(smallBytes);
+    }
+
     /** Like {@link #reserveBytes}, for a scan that skips many documents. */
     void reserveForLongScan(long byteCount, boolean isContinuation, Requester requester, Consumer<Runnable> onGranted) {
         longScanQueue.reserveBytes(byteCount, isContinuation, requester, onGranted);

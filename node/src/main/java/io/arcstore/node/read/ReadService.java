@@ -1,11 +1,13 @@
 package io.arcstore.node.read;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
+import io.arcstore.node.change.TransactionRow;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.port.ReplyChannel;
@@ -14,6 +16,8 @@ import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.node.state.SecondaryIntents;
+import io.arcstore.protocol.IndexScope;
 import io.arcstore.protocol.PartitionStep;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
@@ -40,7 +44,7 @@ public final class ReadService {
     private final ReadCancellations cancellations = new ReadCancellations();
 
     public interface CrossArcReader {
-        /** Serves a read that spans the partitions of a root of which one is here. It ends early once {@code isAbandoned} holds. */
+        /** Serves a read that needs several partitions of a root, of which one is here. It ends early once {@code isAbandoned} holds. */
         void coordinateRead(
                 Request.Read read, ReplyChannel channel, BooleanSupplier isAbandoned, Consumer<Response> responder);
 
@@ -79,7 +83,8 @@ public final class ReadService {
                     ErrorCode.INVALID_REQUEST,
                     "a read has at most " + MAX_SCANS
                             + " scans inside its root, with non-negative limits and positions of at most "
-                            + Position.MAX_BYTES + " bytes"));
+                            + Position.MAX_BYTES + " bytes, and valid selections of at most "
+                            + Limits.MAX_SELECTION_BYTES + " bytes"));
             return;
         }
         ArcReplica replica = replicas.find(read.arcId());
@@ -104,11 +109,27 @@ public final class ReadService {
         responder.accept(new Response.Done());
     }
 
-    private static boolean isValid(Request.Read read) {
+    /** Returns whether {@code read} was routed by the current epoch of {@code arc}, and needs no other partition. */
+    static boolean isServedBy(Arc arc, Request.Read read) {
+        return read.arcEpoch() >= arc.getEpoch() && (read.root() == null || enclosesScans(arc.extent(), read.scans()));
+    }
+
+    private static boolean enclosesScans(Extent extent, List<Scan> scans) {
+        for (Scan scan : scans) {
+            if (!extent.encloses(scan.getDocumentInterval())
+                    && !scan.getDocumentInterval().isEmpty()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static boolean isValid(Request.Read read) {
         Position root = read.root();
         for (Scan scan : read.scans()) {
-            Interval interval = scan.interval();
+            Interval interval = scan.getDocumentInterval();
             if (scan.limit() < 0
+                    || (scan.index() != null && !isValidQuery(read, scan, scan.index()))
                     || scan.maxSegmentCount() < 1
                     || isTooLong(interval.start())
                     || isTooLong(interval.end())
@@ -120,7 +141,37 @@ public final class ReadService {
         }
         return read.arcId() != Arc.CONTROLLER_ID
                 && read.scans().size() <= MAX_SCANS
-                && (root == null || !isTooLong(root));
+                && (root == null || !isTooLong(root))
+                && (!Scan.hasSelection(read.scans()) || hasValidSelections(read));
+    }
+
+    /** The arc compares the definition with its own before it uses it. */
+    private static boolean isValidQuery(Request.Read read, Scan scan, IndexScope index) {
+        return read.root() != null
+                && read.scans().size() == 1
+                && index.hasBounds(scan.interval())
+                && !scan.countsDocuments()
+                && (read.partitionStep() == null
+                        || (read.partitionStep().putIntentIds().isEmpty()
+                                && read.partitionStep().snapshotQuery() == null));
+    }
+
+    /** The two scans of a subring repeat its selection. */
+    private static boolean hasValidSelections(Request.Read read) {
+        long byteCount = 0;
+        for (Scan scan : read.scans()) {
+            byteCount += scan.getSelection().countBytes();
+            if (byteCount > 2L * Limits.MAX_SELECTION_BYTES
+                    || (read.root() != null && scan.getSelection().pattern() != null)) {
+                return false;
+            }
+            try {
+                var _ = scan.createFilter();
+            } catch (ArcstoreException invalid) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A coordinator caches the bounds of a scan, and a partition stores them as a seal. */
@@ -160,7 +211,7 @@ public final class ReadService {
             }
             checkedRevision = arc.revision();
             Position root = read.root();
-            if (read.arcEpoch() >= arc.getEpoch() && (root == null || enclosesScans(arc.extent()))) {
+            if (isServedBy(arc, read)) {
                 return true;
             }
             if (read.arcEpoch() >= arc.getEpoch()
@@ -181,7 +232,32 @@ public final class ReadService {
         @Override
         protected void onPassed(ArcStateMachine machine) {
             // Waiting here as well keeps results from accumulating while the arc has no leader.
-            runWhenLogged(machine, context.getNanos(), () -> runScans(machine));
+            Runnable scanTask = () -> runWhenLogged(machine, context.getNanos(), () -> runScans(machine));
+            if (read.root() == null && Scan.hasSelection(read.scans())) {
+                runAfterIntents(machine.getTransactionRows().getSecondaries(), scanTask);
+            } else {
+                scanTask.run();
+            }
+        }
+
+        /** A page may have shown a current intent, so a scan must not miss it. Later intents are concurrent, and cannot starve it. */
+        private void runAfterIntents(SecondaryIntents secondaries, Runnable task) {
+            List<Long> intentIds = secondaries.listIntents().stream()
+                    .filter(intent -> read.scans().stream().anyMatch(scan -> intent.changesInterval(scan.interval())))
+                    .map(TransactionRow.Intent::id)
+                    .toList();
+            BooleanSupplier areFinished = () -> intentIds.stream().noneMatch(secondaries::hasIntent);
+            if (intentIds.isEmpty()) {
+                task.run();
+                return;
+            }
+            getReplica().await(areFinished, context.getNanos() + ReadConfirmer.TIMEOUT_NANOS, () -> {
+                if (areFinished.getAsBoolean()) {
+                    task.run();
+                } else {
+                    onFailed(ErrorCode.UNAVAILABLE, "awaits the end of a transaction in");
+                }
+            });
         }
 
         private void runScans(ArcStateMachine machine) {
@@ -194,13 +270,16 @@ public final class ReadService {
                 return;
             }
             List<Scan> scans = read.root() == null ? ArcScanner.clipScans(read.scans(), arc) : read.scans();
-            scanner.scan(
-                    machine,
-                    read.root(),
-                    scans,
-                    ScanLimit.FULL_REPLY,
-                    this,
-                    results -> runWhenLogged(machine, context.getNanos(), () -> respond(machine, results)));
+            SecondaryIntents.View intents =
+                    machine.getTransactionRows().getSecondaries().openView();
+            scanner.scan(machine, read.root(), scans, ScanLimit.FULL_REPLY, this, results -> {
+                // An export promises only the acknowledged transactions, which have finished.
+                if (read.root() != null && OverlayBuilder.isAnyAffected(scans, results, intents.findIntents())) {
+                    crossArcReader.coordinateRead(read, channel, this::isAbandoned, responder);
+                } else {
+                    runWhenLogged(machine, context.getNanos(), () -> respond(machine, results));
+                }
+            });
         }
 
         @Override
@@ -224,8 +303,13 @@ public final class ReadService {
         }
 
         @Override
-        public @Nullable SkipDeadline findSkipDeadline() {
-            return SkipDeadline.findForRead(read, startNanos);
+        public boolean allowsLongScan() {
+            return true;
+        }
+
+        @Override
+        public boolean acceptsCompression() {
+            return channel.acceptsCompression();
         }
 
         @Override
@@ -250,15 +334,6 @@ public final class ReadService {
                     new Response.ReadResult(
                             context.topology().get().getEpoch(), machine.getAppliedIndex(), getNodes(), results),
                     context.peers().isSlow(context.nodeId())));
-        }
-
-        private boolean enclosesScans(Extent extent) {
-            for (Scan scan : read.scans()) {
-                if (!extent.encloses(scan.interval()) && !scan.interval().isEmpty()) {
-                    return false;
-                }
-            }
-            return true;
         }
 
         private void refuseStaleEpoch(Arc arc) {

@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -35,7 +36,8 @@ final class ReservationQueue {
     private final Deque<Waiter> continuations = new ArrayDeque<>();
     private final Deque<Waiter> newWaiters = new ArrayDeque<>();
     private final Map<ReplyChannel, Long> reservedBytesByChannel = new HashMap<>();
-    private long reservedBytes;
+    private final AtomicLong reservedBytes = new AtomicLong();
+    private volatile boolean hasWaiters;
     private long consecutiveContinuationCount;
 
     private record Waiter(
@@ -64,8 +66,29 @@ final class ReservationQueue {
             (isContinuation ? continuations : newWaiters)
                     .add(new Waiter(
                             byteCount, isContinuation, scheduler.getNanos() + MAX_WAIT_NANOS, requester, onGranted));
+            hasWaiters = true;
             dispatchTask.request();
         }
+    }
+
+    /**
+     * Reserves {@code byteCount} if nothing waits and they are free. Any thread may call it, so a concurrent grant of the event loop can
+     * exceed the limit by one reservation.
+     */
+    boolean tryReserveBytes(long byteCount) {
+        if (hasWaiters) {
+            return false;
+        }
+        if (reservedBytes.addAndGet(byteCount) > limitBytes) {
+            releaseBytes(byteCount);
+            return false;
+        }
+        return true;
+    }
+
+    /** Ends a reservation of {@link #tryReserveBytes}. Waiters notice that at the next poll. */
+    void releaseBytes(long byteCount) {
+        reservedBytes.addAndGet(-byteCount);
     }
 
     private void dispatchWaiters() {
@@ -74,7 +97,8 @@ final class ReservationQueue {
         } else {
             dispatchQueue(continuations, dispatchQueue(newWaiters, true));
         }
-        if (getWaiterCount() > 0) {
+        hasWaiters = getWaiterCount() > 0;
+        if (hasWaiters) {
             pollTask.request();
         }
     }
@@ -114,14 +138,15 @@ final class ReservationQueue {
     }
 
     private void addReservedBytes(ReplyChannel channel, long delta) {
-        reservedBytes += delta;
+        reservedBytes.addAndGet(delta);
         if (isChannelLimited && !channel.equals(ReplyChannel.UNBUFFERED)) {
             reservedBytesByChannel.merge(channel, delta, (held, _) -> held + delta == 0 ? null : held + delta);
         }
     }
 
     private boolean hasFreeBytes(long byteCount) {
-        return reservedBytes == 0 || reservedBytes + byteCount <= limitBytes;
+        long usedBytes = reservedBytes.get();
+        return usedBytes == 0 || usedBytes + byteCount <= limitBytes;
     }
 
     private boolean isChannelReady(Requester requester) {

@@ -2,11 +2,11 @@ package io.arcstore.node.repair;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Usage;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.RecoveryCommands;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
@@ -55,7 +55,7 @@ final class ArcRecreator {
     }
 
     void runMaintenance() {
-        if (!replicas.isRollbackAccepted() || !RecoveryCommands.isEnabled(context)) {
+        if (!replicas.isRollbackAccepted()) {
             return;
         }
         for (Placement placement : context.topology().get().getPlacements()) {
@@ -140,7 +140,8 @@ final class ArcRecreator {
         }
         ArcStateMachine machine = new ArcStateMachine(
                 context,
-                ArcState.createAfterLoss(arc, lastVersion),
+                ArcState.createAfterLoss(
+                        arc, lastVersion, range != null && context.topology().isEnabled(Feature.EXPIRY)),
                 context.store().createKeyspace(arc));
         replica.beginSnapshot(machine.getState());
         machine.register(Usage.ZERO);
@@ -148,7 +149,7 @@ final class ArcRecreator {
             ControllerStore.createInitialDocuments(context.topology().get())
                     .forEach(document -> context.store().putDocument(machine.getKeyspace(), document));
         }
-        replica.storeSnapshotState(machine);
+        replica.setInstallingMachine(machine);
         context.store().flush(() -> {
             if (!replica.isClosed()) {
                 replica.completeSnapshot(machine);

@@ -2,10 +2,12 @@ package io.arcstore.node.repair;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.Stripe;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.NodeContext;
@@ -21,9 +23,9 @@ import io.arcstore.protocol.RepairResponse.IntervalContents;
 import io.arcstore.protocol.RepairResponse.OutcomeList;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
-import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.raft.LogPosition;
 import io.arcstore.storage.api.DamagedDataException;
+import io.arcstore.storage.api.RowMarks;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
@@ -35,6 +37,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The last resort for an arc that no owner has intact. Only an operator starts it.
@@ -43,6 +47,8 @@ import java.util.random.RandomGenerator;
  *   <li>Every owner freezes its replica durably. None can then acknowledge a write that depends on a document which is lost here.
  *   <li>The salvage ends unless this replica has the highest applied index, so that it has every outcome that an owner knows.
  *   <li>The other owners {@linkplain ReplicaCatchUp catch up} to that index.
+ *   <li>If rows of this replica are damaged, it leaves the salvage to an owner at that index whose rows are intact. Without one, it
+ *       deletes the marked rows, which may be outdated. Rows hold no acknowledged document, so they are not saved.
  *   <li>This replica fills its damaged intervals from the owners whose content of them is intact and valid at that index.
  *   <li>Every owner saves what it can read of the remaining intervals, its logged writes in them, and those that may depend on them.
  *   <li>This replica empties them, and stores the outcomes from the most current log, by which it will apply those writes.
@@ -55,6 +61,7 @@ import java.util.random.RandomGenerator;
  * <p>A failure or a crash leaves the replicas frozen, and the operator repeats the salvage.
  */
 final class ArcSalvage {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArcSalvage.class);
     private static final long STEP_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     private final BufferedStore store;
@@ -74,16 +81,8 @@ final class ArcSalvage {
     /** {@code callback} gets an error, or {@link Response.Done} also if another owner must do the salvage. */
     void salvageReplica(ArcReplica replica, long fileId, Consumer<Response> callback) {
         Request freeze = new RepairRequest.FreezeReplica(replica.getArcId());
-        Request lastRequest = replica.getArcId() == Arc.CONTROLLER_ID
-                ? freeze
-                : new RepairRequest.LogSalvage(replica.getArcId(), LogPosition.NONE, 0, List.of());
-        if (owners.isSupported(replica, lastRequest)) {
-            Attempt attempt = new Attempt(replica, fileId, callback);
-            attempt.callOwners(freeze, attempt::compareIndexes);
-        } else {
-            callback.accept(Response.ErrorResponse.of(
-                    ErrorCode.INVALID_REQUEST, FormatVersions.describeUnsupported(lastRequest)));
-        }
+        Attempt attempt = new Attempt(replica, fileId, callback);
+        attempt.callOwners(freeze, attempt::compareIndexes);
     }
 
     private final class Attempt {
@@ -119,15 +118,53 @@ final class ArcSalvage {
         private void catchUpOwners() {
             AppliedOutcomes outcomes = ReplicaCatchUp.findAppliedOutcomes(machine);
             if (outcomes == null) {
-                salvageNextMarks();
+                salvageRows();
             } else {
-                callOwners(new RepairRequest.CatchUpReplica(replica.getArcId(), outcomes), this::salvageNextMarks);
+                callOwners(new RepairRequest.CatchUpReplica(replica.getArcId(), outcomes), this::salvageRows);
             }
         }
 
         private boolean isBetterSource(Response response) {
             return response instanceof IntervalContents contents
                     && (contents.isReplicaIntact() || contents.appliedIndex() > machine.getAppliedIndex());
+        }
+
+        private void salvageRows() {
+            readMarks(RowMarks.getKeyPrefix(machine.getArc().extent()), marks -> {
+                if (marks.isEmpty()) {
+                    salvageNextMarks();
+                    return;
+                }
+                owners.readIntervals(
+                        replica,
+                        machine.getState(),
+                        List.of(),
+                        responses -> continueAfter(responses.values(), () -> {
+                            if (responses.values().stream().anyMatch(this::hasIntactRows)) {
+                                callback.accept(new Response.Done());
+                            } else {
+                                deleteRows(marks);
+                            }
+                        }));
+            });
+        }
+
+        private boolean hasIntactRows(Response response) {
+            return response instanceof IntervalContents contents
+                    && contents.appliedIndex() >= machine.getAppliedIndex()
+                    && !contents.hasDamagedRows();
+        }
+
+        private void deleteRows(List<Interval> marks) {
+            LOGGER.warn(
+                    "No owner of arc {} has intact hidden rows. Those of {} damaged intervals are deleted,"
+                            + " so a repetition of an idempotency key in them takes effect again.",
+                    replica.getArcId(),
+                    marks.size());
+            Stripe stripe = machine.getArc().extent().stripe();
+            marks.forEach(mark -> store.add(new StoreOperation.PurgeRows(new Extent(mark, stripe), List.of()), 0));
+            counters.add(Counter.EMPTIED_RANGES, marks.size());
+            store.flush(() -> continueAfter(List.of(), this::salvageRows));
         }
 
         private void salvageNextMarks() {
@@ -168,17 +205,23 @@ final class ArcSalvage {
 
         /** Ends the salvage instead of calling {@code onMarks} if no mark remains. */
         private void readNextMarks(Consumer<List<Interval>> onMarks) {
-            Interval interval = machine.getArc().extent().interval();
-            store.readSnapshot(DamagedDataException.catchIn(view -> listMarks(view, interval)), marks -> {
+            readMarks(keyPrefix, marks -> {
                 if (marks.isEmpty()) {
-                    callback.accept(
-                            Response.ErrorResponse.of(ErrorCode.UNAVAILABLE, "the store has found more damage"));
-                } else if (marks.get().isEmpty()) {
                     finishSalvage();
                 } else {
-                    onMarks.accept(marks.get());
+                    onMarks.accept(marks);
                 }
             });
+        }
+
+        private void readMarks(int markPrefix, Consumer<List<Interval>> onRead) {
+            Interval interval = machine.getArc().extent().interval();
+            store.readSnapshot(
+                    DamagedDataException.catchIn(view -> listMarks(view, markPrefix, interval)),
+                    marks -> marks.ifPresentOrElse(
+                            onRead,
+                            () -> callback.accept(Response.ErrorResponse.of(
+                                    ErrorCode.UNAVAILABLE, "the store has found more damage"))));
         }
 
         /** Also a salvage that has emptied nothing is logged, because its replica may have stopped at the entry of an earlier one. */
@@ -191,13 +234,13 @@ final class ArcSalvage {
             }
         }
 
-        private List<Interval> listMarks(StoreView view, Interval interval) {
+        private static List<Interval> listMarks(StoreView view, int markPrefix, Interval interval) {
             List<Interval> marks = new ArrayList<>();
             Interval remainder = interval;
             Interval mark;
             while (marks.size() < IntervalSource.MAX_INTERVALS
                     && !remainder.isEmpty()
-                    && (mark = view.findDamagedInterval(keyPrefix, remainder)) != null) {
+                    && (mark = view.findDamagedInterval(markPrefix, remainder)) != null) {
                 marks.add(mark);
                 remainder = new Interval(mark.end(), remainder.end());
             }

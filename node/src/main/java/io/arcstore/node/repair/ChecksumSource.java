@@ -3,6 +3,7 @@ package io.arcstore.node.repair;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.ExpiryTimes;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
@@ -12,6 +13,7 @@ import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
+import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairRequest.ComputeChecksum;
 import io.arcstore.protocol.RepairResponse.Checksum;
 import io.arcstore.protocol.Response;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Retains a snapshot of a replica at the entry that begins a comparison, and hashes its intervals on request. */
@@ -82,42 +85,56 @@ final class ChecksumSource {
     }
 
     void onRequest(ComputeChecksum request, Consumer<Response> responder) {
-        ArcReplica replica = replicas.find(request.arcId());
-        ArcStateMachine machine = replica == null ? null : replica.findMachine();
-        if (replica == null || machine == null) {
-            responder.accept(createRefusal(request));
-            return;
-        }
-        replica.observeCommit(request.index(), request.term());
-        replica.await(
-                () -> machine.getAppliedIndex() >= request.index(),
-                context.getNanos() + CATCH_UP_TIMEOUT_NANOS,
-                () -> answerRequest(request, responder));
+        int chunkBytes = context.options().snapshotChunkBytes();
+        readCapture(
+                new CaptureKey(request.arcId(), request.index()),
+                request.term(),
+                (view, state) -> computeChecksum(view, state, request, chunkBytes),
+                responder);
     }
 
-    private void answerRequest(ComputeChecksum request, Consumer<Response> responder) {
-        Capture capture = captures.get(new CaptureKey(request.arcId(), request.index()));
+    void onRequest(RepairRequest.ComputeRowChecksum request, Consumer<Response> responder) {
+        int chunkBytes = context.options().snapshotChunkBytes();
+        readCapture(
+                new CaptureKey(request.arcId(), request.index()),
+                request.term(),
+                (view, state) -> RowComparison.computeChecksum(view, state, request, chunkBytes),
+                responder);
+    }
+
+    private void readCapture(
+            CaptureKey key, long term, BiFunction<StoreView, ArcState, Response> task, Consumer<Response> responder) {
+        ArcReplica replica = replicas.find(key.arcId());
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (replica == null || machine == null) {
+            responder.accept(createRefusal(key));
+            return;
+        }
+        replica.observeCommit(key.index(), term);
+        replica.await(
+                () -> machine.getAppliedIndex() >= key.index(),
+                context.getNanos() + CATCH_UP_TIMEOUT_NANOS,
+                () -> answerRequest(key, task, responder));
+    }
+
+    /** A comparison ends with the last document, or with a failure. */
+    private void answerRequest(
+            CaptureKey key, BiFunction<StoreView, ArcState, Response> task, Consumer<Response> responder) {
+        Capture capture = captures.get(key);
         if (capture == null) {
-            responder.accept(createRefusal(request));
+            responder.accept(createRefusal(key));
             return;
         }
         capture.lastUseNanos = context.getNanos();
-        int chunkBytes = context.options().snapshotChunkBytes();
-        capture.snapshot.read(
-                DamagedDataException.catchIn(view -> computeChecksum(view, capture.state, request, chunkBytes)),
-                checksum -> {
-                    if (checksum.isEmpty()
-                            || checksum.get()
-                                    .end()
-                                    .equals(capture.state
-                                            .arc()
-                                            .extent()
-                                            .interval()
-                                            .end())) {
-                        releaseCapture(capture);
-                    }
-                    responder.accept(checksum.isPresent() ? checksum.get() : createRefusal(request));
-                });
+        Position end = capture.state.arc().extent().interval().end();
+        capture.snapshot.read(DamagedDataException.catchIn(view -> task.apply(view, capture.state)), response -> {
+            if (response.isEmpty()
+                    || (response.get() instanceof Checksum checksum
+                            && checksum.end().equals(end))) {
+                releaseCapture(capture);
+            }
+            responder.accept(response.orElseGet(() -> createRefusal(key)));
+        });
     }
 
     private static Checksum computeChecksum(StoreView view, ArcState state, ComputeChecksum request, int chunkBytes) {
@@ -135,6 +152,10 @@ final class ChecksumSource {
                 }
                 StoredDocument document = cursor.getDocument();
                 hash.putByteArray(position.bytes()).putLong(document.version()).putByteArray(document.json());
+                // Release 0.3.1 computes the same checksum, and has no expiry times.
+                if (document.expiresAt() != ExpiryTimes.NEVER) {
+                    hash.putLong(document.expiresAt());
+                }
                 byteCount += document.getByteCount();
             }
         }
@@ -147,9 +168,9 @@ final class ChecksumSource {
         }
     }
 
-    private Response createRefusal(ComputeChecksum request) {
+    private Response createRefusal(CaptureKey key) {
         return Response.ErrorResponse.of(
                 ErrorCode.UNAVAILABLE,
-                "node " + context.nodeId() + " cannot read arc " + request.arcId() + " at index " + request.index());
+                "node " + context.nodeId() + " cannot read arc " + key.arcId() + " at index " + key.index());
     }
 }

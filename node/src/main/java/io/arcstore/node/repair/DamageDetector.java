@@ -5,7 +5,6 @@ import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
-import io.arcstore.model.Stripe;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
 import io.arcstore.node.replica.ArcReplica;
@@ -14,10 +13,11 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.storage.api.DamagedDataException;
+import io.arcstore.storage.api.RowMarks;
 import io.arcstore.storage.api.StoreOperation;
+import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +31,12 @@ final class DamageDetector {
     private final Counters counters;
     private final ReplicaRegistry replicas;
 
-    /** The positions of one replica or, without a machine, positions where this node keeps no documents. */
-    private record Region(@Nullable ArcStateMachine machine, int keyPrefix, Interval interval) {}
+    /** The documents or rows of one replica or, without a machine, positions where this node keeps none. */
+    private record Region(@Nullable ArcStateMachine machine, List<Integer> keyPrefixes, Interval interval) {
+        boolean isMarked(StoreView view) {
+            return keyPrefixes.stream().anyMatch(keyPrefix -> view.findDamagedInterval(keyPrefix, interval) != null);
+        }
+    }
 
     DamageDetector(BufferedStore store, Counters counters, ReplicaRegistry replicas) {
         this.store = store;
@@ -52,13 +56,13 @@ final class DamageDetector {
             ArcStateMachine machine = replica.findMachine();
             if (machine != null) {
                 Extent extent = machine.getArc().extent();
-                regions.add(new Region(machine, extent.getKeyPrefix(), extent.interval()));
+                regions.add(new Region(
+                        machine, List.of(extent.getKeyPrefix(), RowMarks.getKeyPrefix(extent)), extent.interval()));
             }
         }
         store.readSnapshot(
-                DamagedDataException.catchIn(view -> regions.stream()
-                        .map(region -> view.findDamagedInterval(region.keyPrefix(), region.interval()) != null)
-                        .toList()),
+                DamagedDataException.catchIn(view ->
+                        regions.stream().map(region -> region.isMarked(view)).toList()),
                 markFlags -> {
                     for (int index = 0; markFlags.isPresent() && index < regions.size(); index++) {
                         updateRegion(regions.get(index), markFlags.get().get(index));
@@ -81,26 +85,30 @@ final class DamageDetector {
     /** A snapshot may have occupied a part of {@code marked} while its marks were read. */
     private void deleteUnownedParts(Region marked) {
         for (Region region : listUnownedRegions()) {
-            if (region.keyPrefix() == marked.keyPrefix() && region.interval().overlaps(marked.interval())) {
-                store.add(new StoreOperation.DeleteInterval(NO_ARC_ID, region.keyPrefix(), region.interval()), 0);
+            if (region.keyPrefixes().equals(marked.keyPrefixes())
+                    && region.interval().overlaps(marked.interval())) {
+                int keyPrefix = region.keyPrefixes().getFirst();
+                store.add(new StoreOperation.DeleteInterval(NO_ARC_ID, keyPrefix, region.interval()), 0);
+                if (RowMarks.listKeyPrefixes().contains(keyPrefix)) {
+                    replicas.getRetainedRanges().purgeUnownedRows(new Extent(region.interval(), null));
+                }
             }
         }
     }
 
     private List<Region> listUnownedRegions() {
         List<IntervalSet> keyPrefixes = Stream.generate(() -> IntervalSet.copyOf(List.of(WHOLE_KEY_PREFIX)))
-                .limit(Stripe.MAX_COUNT + 1L)
+                .limit(RowMarks.listKeyPrefixes().getLast() + 1L)
                 .toList();
-        List<Extent> occupied = new ArrayList<>(replicas.getRetainedRanges().listExtents());
-        replicas.getAll().stream()
-                .map(ArcReplica::findOccupiedArc)
-                .filter(Objects::nonNull)
-                .forEach(arc -> occupied.add(arc.extent()));
-        occupied.forEach(extent -> keyPrefixes.get(extent.getKeyPrefix()).remove(extent.interval()));
+        for (Extent extent : replicas.getRetainedRanges().listOccupiedExtents()) {
+            keyPrefixes.get(extent.getKeyPrefix()).remove(extent.interval());
+            RowMarks.listKeyPrefixes(extent)
+                    .forEach(keyPrefix -> keyPrefixes.get(keyPrefix).remove(extent.interval()));
+        }
         List<Region> regions = new ArrayList<>();
         for (int keyPrefix = 0; keyPrefix < keyPrefixes.size(); keyPrefix++) {
             for (Interval interval : keyPrefixes.get(keyPrefix).toList()) {
-                regions.add(new Region(null, keyPrefix, interval));
+                regions.add(new Region(null, List.of(keyPrefix), interval));
             }
         }
         return regions;

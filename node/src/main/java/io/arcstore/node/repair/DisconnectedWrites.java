@@ -3,15 +3,19 @@ package io.arcstore.node.repair;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
+import io.arcstore.model.Placement;
+import io.arcstore.node.change.ChangeSet;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.lifecycle.DurableReplica;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Transactions;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Response;
 import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.UnreadableEntryException;
@@ -42,7 +46,7 @@ final class DisconnectedWrites {
     private static final String REPAIRED_SUFFIX = "-repaired";
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** Half of the space that a full disk reserves for the log. Beyond it, deletes need a checkpoint. */
+    /** Half of the space that a full disk reserves for the log. Beyond it, the log takes no entries until the save succeeds. */
     private static final long MAX_LOG_GROWTH_BYTES = 8 << 20;
 
     private final ReplicaRegistry replicas;
@@ -50,21 +54,12 @@ final class DisconnectedWrites {
     private final SavedFiles files;
     private final NodeContext context;
 
-    /** Their files are pending too. */
-    private final RollbackCopies rollbackCopies;
-
     private boolean mayHavePendingFiles = true;
     private boolean hasLastSaveFailed;
     private long lastFailureNanos;
     private long writtenBytesAtFirstFailure;
 
-    DisconnectedWrites(
-            NodeContext context,
-            ReplicaRegistry replicas,
-            LogStore logStore,
-            SavedFiles files,
-            RollbackCopies rollbackCopies) {
-        this.rollbackCopies = rollbackCopies;
+    DisconnectedWrites(NodeContext context, ReplicaRegistry replicas, LogStore logStore, SavedFiles files) {
         this.replicas = replicas;
         this.logStore = logStore;
         this.files = files;
@@ -102,16 +97,15 @@ final class DisconnectedWrites {
             hasLastSaveFailed = false;
         } else if (!hasLastSaveFailed || isRetryDue()) {
             saveWrites(/* isPermanent= */ false);
-        } else if (logStore.getWrittenBytes() - writtenBytesAtFirstFailure > MAX_LOG_GROWTH_BYTES) {
-            saveOrReleaseRepairedSlices();
         }
-        mayHavePendingFiles |= rollbackCopies.mayNeedCopies();
+        limitLogGrowth();
+
         if (mayHavePendingFiles
-                && !rollbackCopies.runMaintenance()
+                && hasStateOfEachArc()
                 && replicas.listDurableReplicas().stream().noneMatch(DurableReplica::hasLostEntries)) {
             mayHavePendingFiles = false;
             try {
-                files.deletePendingFiles(DocumentSaver::isDocumentFile);
+
                 files.keepPendingFiles(name -> {
                     LOGGER.warn(
                             "The log is repaired. The saved file {}{} stays until an operator deletes it.",
@@ -120,41 +114,39 @@ final class DisconnectedWrites {
                     return name + REPAIRED_SUFFIX;
                 });
             } catch (IOException failure) {
-                LOGGER.warn("Cannot delete or keep the pending saved files.", failure);
+                LOGGER.warn("Cannot keep the pending saved files.", failure);
             }
         }
     }
 
-    private boolean hasUnsavedSlices() {
-        return replicas.listDurableReplicas().stream()
-                .anyMatch(replica -> !replica.listDisconnectedSlices().isEmpty());
+    private boolean hasStateOfEachArc() {
+        return context.topology().get().getPlacements().stream()
+                .map(Placement::arc)
+                .noneMatch(arc -> arc.owners().contains(context.nodeId()) && findMachine(arc.id()) == null);
     }
 
-    /** An attempt on a critical disk would take the space of deletes and compactions. A merely full one may need the checkpoint. */
+    boolean hasUnsavedSlices() {
+        return replicas.listDurableReplicas().stream().anyMatch(DurableReplica::hasUnsavedSlices);
+    }
+
+    /** While the log takes deletes, an attempt on a critical disk would take their space. A merely full one may need the checkpoint. */
     private boolean isRetryDue() {
         return context.getNanos() - lastFailureNanos >= RETRY_INTERVAL_NANOS
-                && !logStore.getDiskSpace().isCritical();
+                && (context.log().isRefusingEntries()
+                        || !logStore.getDiskSpace().isCritical());
     }
 
-    /** Lets checkpoints resume after a last attempt to save the slices of the repaired replicas. */
-    private void saveOrReleaseRepairedSlices() {
-        List<DurableReplica> repaired = replicas.listDurableReplicas().stream()
-                .filter(replica -> !replica.hasLostEntries()
-                        && !replica.listDisconnectedSlices().isEmpty())
-                .toList();
-        for (DurableReplica replica : repaired) {
-            mayHavePendingFiles = true;
-            try {
-                saveDisconnectedSlices(replica);
-            } catch (IOException failure) {
-                LOGGER.error(
-                        "The log has grown by {} bytes and needs a checkpoint, which deletes the unsaved writes after the gap of arc {}.",
-                        MAX_LOG_GROWTH_BYTES,
-                        replica.getId().arcId(),
-                        failure);
-            }
-            replica.releaseDisconnectedSlices();
+    /** The unsaved slices prevent checkpoints, so only a refusal of further entries bounds the log. */
+    private void limitLogGrowth() {
+        boolean isRefusing =
+                hasLastSaveFailed && logStore.getWrittenBytes() - writtenBytesAtFirstFailure > MAX_LOG_GROWTH_BYTES;
+        if (isRefusing && !context.log().isRefusingEntries()) {
+            LOGGER.error(
+                    "The log has grown by {} bytes since the writes after its gap could not be saved. This node takes no writes"
+                            + " until it has saved them. Free space on its disk, or correct the cause of the failure.",
+                    MAX_LOG_GROWTH_BYTES);
         }
+        context.log().setRefusingEntries(isRefusing);
     }
 
     /** Like {@link #keepPendingFiles}, but first repeats a failed save. */
@@ -215,14 +207,18 @@ final class DisconnectedWrites {
     }
 
     /** An unapplied entry can open a transaction too, whose end is lost. */
-    private static List<Mutation> listUnfinishedMutations(ArcStateMachine machine, RaftLog log) {
-        List<Mutation> mutations = new ArrayList<>();
-        UnappliedWrites.forEachOpenWrite(machine, mutations::addAll);
+    private static List<LoggedMutation> listUnfinishedMutations(ArcStateMachine machine, RaftLog log) {
+        List<LoggedMutation> mutations = new ArrayList<>();
+        LoggedMutation.listOpenWrites(machine).forEach(mutations::addAll);
         for (long index = machine.getAppliedIndex() + 1; index <= log.getLastIndex(); index++) {
-            byte[] encoded = log.getEntry(index).command();
-            Command command = encoded.length == 0 ? null : Command.CODEC.decode(encoded);
-            if (command instanceof Command.BeginTransaction || command instanceof Command.PrepareTransaction) {
-                UnappliedWrites.listWrites(command).forEach(mutations::addAll);
+            Command command = UnappliedWrites.decodeCommand(log.getEntry(index));
+            if (command instanceof Command.BeginTransaction
+                    || command instanceof Command.PrepareTransaction
+                    || (command instanceof Command.ApplyChangeSet(ChangeSet changeSet)
+                            && changeSet.findIntent() != null)) {
+                LoggedMutation.listWrites(
+                                machine.getArc().id(), log.getPosition(index), command, machine.getTransactions())
+                        .forEach(mutations::addAll);
             }
         }
         return mutations;
@@ -273,12 +269,19 @@ final class DisconnectedWrites {
         }
         boolean isExtentUnknown = !saver.hasExtent() || mayHaveUnappliedSplit(replica);
         Set<Mutation> unordered = Collections.newSetFromMap(new IdentityHashMap<>());
-        List<Mutation> newestFirst = new ArrayList<>();
+        long arcId = replica.getId().arcId();
+        ArcStateMachine machine = findMachine(arcId);
+        Transactions transactions = machine == null ? null : machine.getTransactions();
+        List<LoggedMutation> newestFirst = new ArrayList<>();
         long byteCount = 0;
         for (int sliceIndex = slices.size() - 1; sliceIndex >= 0; sliceIndex--) {
-            for (Entry entry : slices.get(sliceIndex).get().entries().reversed()) {
+            LogSlice slice = slices.get(sliceIndex).get();
+            long index = slice.getEnd().index();
+            for (Entry entry : slice.entries().reversed()) {
                 Command command = UnappliedWrites.decodeCommand(entry);
-                UnappliedWrites.listWrites(command).reversed().forEach(write -> newestFirst.addAll(write.reversed()));
+                LoggedMutation.listWrites(arcId, new LogPosition(entry.term(), index--), command, transactions)
+                        .reversed()
+                        .forEach(write -> newestFirst.addAll(write.reversed()));
                 if (isExtentUnknown) {
                     unordered.addAll(listCrossArcMutations(command));
                 }

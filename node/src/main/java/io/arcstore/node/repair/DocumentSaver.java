@@ -1,12 +1,12 @@
 package io.arcstore.node.repair;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.node.store.BufferedStore;
-import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.Response;
@@ -19,16 +19,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Saves the documents and writes that a salvage is about to drop on this node. */
 final class DocumentSaver {
-    private static final Logger LOGGER = LoggerFactory.getLogger(DocumentSaver.class);
-    private static final long LINE_OVERHEAD_BYTES = 32;
     private static final int MAX_APPEND_BYTES = 1 << 20;
     private static final String DOCUMENT_FILE_PREFIX = "documents-arc";
 
@@ -59,35 +54,6 @@ final class DocumentSaver {
                         callback));
     }
 
-    /** Writes a pending file only if it fits in {@code maxBytes}. */
-    void savePendingCopy(RepairRequest.SaveIntervals request, long maxBytes, Consumer<Response> callback) {
-        store.readSnapshot(
-                view -> runFileTask(() -> {
-                    AtomicLong byteCount = new AtomicLong();
-                    var _ = visitDocuments(view, request, lines -> {
-                        if (byteCount.addAndGet(estimateFileBytes(lines)) > maxBytes) {
-                            throw new IOException(
-                                    "the copy exceeds the " + maxBytes + " bytes that the disk can spare for it");
-                        }
-                    });
-                    files.writePendingFile(getFileName(request), sink -> visitDocuments(view, request, sink));
-                    return new Response.Done();
-                }),
-                callback);
-    }
-
-    boolean hasCopy(RepairRequest.SaveIntervals request) {
-        return files.hasFile(getFileName(request));
-    }
-
-    void deletePendingCopy(RepairRequest.SaveIntervals request) {
-        try {
-            files.deletePendingFiles(getFileName(request)::equals);
-        } catch (IOException failure) {
-            LOGGER.warn("Cannot delete the pending saved file {}.", getFileName(request), failure);
-        }
-    }
-
     /** Saves the affected mutations of the reader from {@code readerFactory}, and then answers with its outcomes. */
     void saveMutations(
             RepairRequest.PrepareReplay request,
@@ -106,9 +72,42 @@ final class DocumentSaver {
         });
     }
 
+    /** Saves all documents of {@code arc} and then the mutations of {@code reader}. A failure leaves no file, so it can be repeated. */
+    void saveReplica(Arc arc, long fileId, UnappliedLogReader reader, Consumer<Response> callback) {
+        MutationSaver.Source source = MutationSaver.Source.FORKED_REPLICA;
+        RepairRequest.SaveIntervals request = new RepairRequest.SaveIntervals(
+                arc.id(),
+                fileId,
+                arc.extent().getKeyPrefix(),
+                List.of(arc.extent().interval()));
+        String name = getFileName(request) + source.nameSuffix;
+        MutationSaver saver =
+                new MutationSaver(files, arc.id(), fileId, source, reader.getExtents(), /* isPending= */ false);
+        Consumer<Response> onComplete = response -> {
+            if (response instanceof Response.ErrorResponse) {
+                var _ = runFileTask(() -> {
+                    files.deleteFiles(
+                            /* isPending= */ false, other -> other.endsWith(name.substring(name.indexOf('-'))));
+                    return response;
+                });
+            }
+            callback.accept(response);
+        };
+        store.readSnapshot(
+                view -> runFileTask(() ->
+                        visitDocuments(view, request, lines -> files.appendLines(name, /* isPending= */ false, lines))),
+                response -> {
+                    if (response instanceof Response.ErrorResponse) {
+                        onComplete.accept(response);
+                    } else {
+                        saveChunks(saver, reader.getAffectedMutations(), reader, onComplete);
+                    }
+                });
+    }
+
     /** Saves {@code chunk}, and then the spilled mutations of {@code reader}. Only the event loop may read those. */
     private void saveChunks(
-            MutationSaver saver, List<Mutation> chunk, UnappliedLogReader reader, Consumer<Response> callback) {
+            MutationSaver saver, List<LoggedMutation> chunk, UnappliedLogReader reader, Consumer<Response> callback) {
         store.computeOffLoop(
                 () -> runFileTask(() -> {
                     saver.saveEarlierMutations(chunk);
@@ -120,7 +119,7 @@ final class DocumentSaver {
                         callback.accept(response);
                         return;
                     }
-                    List<Mutation> earlierChunk = spilled.removeLastChunk(MAX_APPEND_BYTES);
+                    List<LoggedMutation> earlierChunk = spilled.removeLastChunk(MAX_APPEND_BYTES);
                     if (earlierChunk == null) {
                         callback.accept(Response.ErrorResponse.of(
                                 ErrorCode.UNAVAILABLE, "a spilled log entry became unreadable before it was saved"));
@@ -140,12 +139,6 @@ final class DocumentSaver {
 
     private static String getFileName(RepairRequest.SaveIntervals request) {
         return DOCUMENT_FILE_PREFIX + request.arcId() + "-" + request.fileId();
-    }
-
-    private static long estimateFileBytes(List<SavedFiles.Line> lines) {
-        return lines.stream()
-                .mapToLong(line -> LINE_OVERHEAD_BYTES + line.position().bytes().length + line.json().length)
-                .sum();
     }
 
     private static Response visitDocuments(
@@ -168,7 +161,12 @@ final class DocumentSaver {
                 }
                 for (; position != null && position.isBefore(interval.end()); position = cursor.advance()) {
                     StoredDocument document = cursor.getDocument();
-                    lines.add(new SavedFiles.Line(position, "document", document.json()));
+                    lines.add(new SavedFiles.Line(
+                            position,
+                            "document",
+                            document.json(),
+                            SavedFiles.Origin.ofDocument(request.arcId(), document.version()),
+                            document.expiresAt()));
                     byteCount += document.getByteCount();
                     if (byteCount >= MAX_APPEND_BYTES) {
                         sink.acceptLines(lines);

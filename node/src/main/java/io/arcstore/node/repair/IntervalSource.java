@@ -23,6 +23,7 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.storage.api.DamagedDataException;
+import io.arcstore.storage.api.RowView;
 import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,8 +87,7 @@ final class IntervalSource {
         ArcStateMachine machine = replica.findMachine();
         if (machine == null || machine.getDamage().isRebuilding()) {
             responder.accept(createLagRefusal(request, "is replacing its replica of"));
-        } else if (request.includesState()) {
-            responder.accept(createRefusal(request, "sends only whole snapshots of"));
+
         } else if (!canServe(replica, request)) {
             boolean needsSnapshot = snapshotReceiver.isReceiving(request.arcId())
                     || (machine.getDamage().isSuspended() && (replica.isOverloaded() || replica.isOverEntryBudget()));
@@ -129,7 +129,8 @@ final class IntervalSource {
                                     reader.intervals,
                                     reader.documents,
                                     continuation,
-                                    outcomes);
+                                    outcomes,
+                                    new RowView(view, extent).findDamagedInterval() != null);
                         }),
                         contents -> {
                             readCount--;
@@ -158,7 +159,7 @@ final class IntervalSource {
     }
 
     static Response createEmptyContents() {
-        return new IntervalContents(0, 0, false, new byte[0], List.of(), List.of(), null, null);
+        return new IntervalContents(0, 0, false, new byte[0], List.of(), List.of(), null, null, false);
     }
 
     /** Collects the documents between the marks of a view, up to the limits of one reply. */

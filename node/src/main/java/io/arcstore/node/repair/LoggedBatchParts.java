@@ -11,6 +11,7 @@ import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
+import io.arcstore.node.state.Transactions;
 import io.arcstore.node.wal.ReplicaId;
 import io.arcstore.node.wal.WalCodec;
 import io.arcstore.node.wal.WalRecord;
@@ -19,6 +20,7 @@ import io.arcstore.protocol.RepairRequest.SaveBatchParts;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.TransactionId;
 import io.arcstore.raft.Entry;
+import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.SavedFiles;
@@ -56,7 +58,7 @@ final class LoggedBatchParts {
             List<Extent> extents,
             Map<Long, Long> finishedIndexesByArcId,
             Map<Long, Long> latestFinishedIndexesByArcId,
-            List<Mutation> mutations,
+            List<LoggedMutation> mutations,
             Set<Mutation> finishedMutations,
             Consumer<Response> callback) {}
 
@@ -154,11 +156,20 @@ final class LoggedBatchParts {
         List<Save> saves = List.copyOf(queuedSaves);
         queuedSaves.clear();
         lastFileId = Math.max(lastFileId, context.scheduler().getWallClockMillis());
-        context.store().computeOffLoop(() -> DocumentSaver.runFileTask(() -> scanLog(saves)), response -> {
-            isScanning = false;
-            saves.forEach(save -> save.callback().accept(response));
-            startScan();
-        });
+        Map<Long, Transactions> transactionsByArcId = new HashMap<>();
+        for (ArcReplica replica : replicas.getAll()) {
+            ArcStateMachine machine = replica.findMachine();
+            if (machine != null) {
+                transactionsByArcId.put(replica.getArcId(), machine.getTransactions());
+            }
+        }
+        context.store()
+                .computeOffLoop(
+                        () -> DocumentSaver.runFileTask(() -> scanLog(saves, transactionsByArcId)), response -> {
+                            isScanning = false;
+                            saves.forEach(save -> save.callback().accept(response));
+                            startScan();
+                        });
     }
 
     private boolean hasLeader(long arcId) {
@@ -190,7 +201,7 @@ final class LoggedBatchParts {
     }
 
     private void startCall(Call call) {
-        if (context.topology().isEnabled(call.request()) && startedCalls.add(call)) {
+        if (startedCalls.add(call)) {
             context.calls().call(call.nodeId(), call.request(), OwnerCalls.TIMEOUT_NANOS, response -> {
                 if (response instanceof Response.ErrorResponse) {
                     startedCalls.remove(call);
@@ -213,7 +224,7 @@ final class LoggedBatchParts {
         return Map.of();
     }
 
-    private Response scanLog(List<Save> saves) throws IOException {
+    private Response scanLog(List<Save> saves, Map<Long, Transactions> transactionsByArcId) throws IOException {
         collectedBytes = 0;
         logStore.scanRecords(record -> {
             if (WalCodec.decode(record) instanceof WalRecord.EntriesAppended(ReplicaId id, LogSlice slice)) {
@@ -221,7 +232,15 @@ final class LoggedBatchParts {
                 for (Entry entry : slice.entries()) {
                     index++;
                     if (UnappliedWrites.decodeCommand(entry) instanceof Command.BeginTransaction begin) {
-                        collectParts(saves, id.arcId(), index, begin);
+                        collectParts(
+                                saves,
+                                id.arcId(),
+                                index,
+                                LoggedMutation.listWrites(
+                                        id.arcId(),
+                                        new LogPosition(entry.term(), index),
+                                        begin,
+                                        transactionsByArcId.get(id.arcId())));
                     }
                 }
             }
@@ -230,14 +249,18 @@ final class LoggedBatchParts {
         return new Response.Done();
     }
 
-    private void collectParts(List<Save> saves, long arcId, long index, Command.BeginTransaction begin) {
+    private void collectParts(List<Save> saves, long arcId, long index, List<List<LoggedMutation>> writes) {
         for (Save save : saves) {
             if (index > save.finishedIndexesByArcId().getOrDefault(arcId, 0L)) {
-                List<Mutation> parts = begin.writes().stream()
-                        .flatMap(write -> write.mutations().stream())
-                        .filter(mutation -> save.request().extent().overlaps(mutation.getInterval()))
+                List<LoggedMutation> loggedParts = writes.stream()
+                        .flatMap(List::stream)
+                        .filter(logged -> save.request()
+                                .extent()
+                                .overlaps(logged.mutation().getInterval()))
                         .toList();
-                save.mutations().addAll(parts);
+                save.mutations().addAll(loggedParts);
+                List<Mutation> parts =
+                        loggedParts.stream().map(LoggedMutation::mutation).toList();
                 if (index <= save.latestFinishedIndexesByArcId().getOrDefault(arcId, 0L)) {
                     save.finishedMutations().addAll(parts);
                 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Saves logged mutations of one arc, newest first. The file "writes" gets the last put of each coordinate that no later mutation
- * deletes. The file "edits" gets the patches and deletes, which {@code import} cannot express. The file "superseded" gets all other
+ * deletes. The file "edits" gets the patches and deletes. The file "superseded" gets all other
  * mutations, since the write that supersedes one may have been refused. The deletes, then the puts and then the patches have the
  * effect of all mutations in log order.
  *
@@ -32,9 +32,11 @@ final class MutationSaver {
         /** The transactions that precede a gap in the log of the arc. */
         OPEN_TRANSACTIONS("-open"),
         COORDINATOR_LOG("-batch"),
-        OWN_LOG("");
+        OWN_LOG(""),
+        /** The unapplied entries of a replica that a fork replaces. */
+        FORKED_REPLICA(SavedFiles.FORK_SUFFIX);
 
-        private final String nameSuffix;
+        final String nameSuffix;
 
         Source(String nameSuffix) {
             this.nameSuffix = nameSuffix;
@@ -70,27 +72,28 @@ final class MutationSaver {
     }
 
     /** {@code mutations} are in log order, and precede those of all earlier calls. */
-    void saveEarlierMutations(List<Mutation> mutations) throws IOException {
+    void saveEarlierMutations(List<LoggedMutation> mutations) throws IOException {
         saveEarlierMutations(mutations, this::mayWriteOtherArc);
     }
 
     /** {@code isUnordered} selects the mutations for the file "unordered". */
-    void saveEarlierMutations(List<Mutation> mutations, Predicate<Mutation> isUnordered) throws IOException {
+    void saveEarlierMutations(List<LoggedMutation> mutations, Predicate<Mutation> isUnordered) throws IOException {
         List<SavedFiles.Line> puts = new ArrayList<>();
         List<SavedFiles.Line> edits = new ArrayList<>();
         List<SavedFiles.Line> superseded = new ArrayList<>();
         List<SavedFiles.Line> unordered = new ArrayList<>();
-        for (Mutation mutation : mutations.reversed()) {
+        for (LoggedMutation logged : mutations.reversed()) {
+            Mutation mutation = logged.mutation();
             if (mutation.kind() == Mutation.Kind.CHECK) {
                 continue;
             }
             Interval later = overwritten.findContaining(mutation.position());
             if (later != null && later.encloses(mutation.getInterval())) {
-                superseded.add(createLine(mutation));
+                superseded.add(createLine(logged));
             } else if (isUnordered.test(mutation)) {
-                unordered.add(createLine(mutation));
+                unordered.add(createLine(logged));
             } else {
-                (mutation.kind() == Mutation.Kind.PUT ? puts : edits).add(createLine(mutation));
+                (mutation.kind() == Mutation.Kind.PUT ? puts : edits).add(createLine(logged));
             }
             if (mutation.kind() != Mutation.Kind.PATCH) {
                 overwritten.add(mutation.getInterval());
@@ -104,7 +107,8 @@ final class MutationSaver {
 
     /** Deletes the pending files of this saver, which are incomplete after a failure. */
     void deletePendingFiles() throws IOException {
-        files.deletePendingFiles(name -> name.endsWith(nameSuffix) && !DocumentSaver.isDocumentFile(name));
+        files.deleteFiles(
+                /* isPending= */ true, name -> name.endsWith(nameSuffix) && !DocumentSaver.isDocumentFile(name));
     }
 
     boolean hasExtent() {
@@ -118,13 +122,15 @@ final class MutationSaver {
                 : !extents.isEmpty() && extents.stream().noneMatch(extent -> extent.overlaps(interval));
     }
 
-    private static SavedFiles.Line createLine(Mutation mutation) {
+    private static SavedFiles.Line createLine(LoggedMutation logged) {
+        Mutation mutation = logged.mutation();
+        SavedFiles.Origin origin = logged.origin();
         Position position = mutation.position();
         return switch (mutation.kind()) {
-            case PUT -> new SavedFiles.Line(position, "document", mutation.json());
-            case PATCH -> new SavedFiles.Line(position, "patch", mutation.json());
-            case DELETE -> new SavedFiles.Line(position, "delete", "\"document\"".getBytes(UTF_8));
-            case DELETE_SUBTREE -> new SavedFiles.Line(position, "delete", "\"subtree\"".getBytes(UTF_8));
+            case PUT -> new SavedFiles.Line(position, "document", mutation.json(), origin, logged.expiresAt());
+            case PATCH -> new SavedFiles.Line(position, "patch", mutation.json(), origin, logged.expiresAt());
+            case DELETE -> new SavedFiles.Line(position, "delete", "\"document\"".getBytes(UTF_8), origin);
+            case DELETE_SUBTREE -> new SavedFiles.Line(position, "delete", "\"subtree\"".getBytes(UTF_8), origin);
             case CHECK -> throw new IllegalArgumentException("the check of " + position + " has no saved form");
         };
     }

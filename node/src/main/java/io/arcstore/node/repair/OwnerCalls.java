@@ -1,6 +1,5 @@
 package io.arcstore.node.repair;
 
-import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
@@ -136,7 +135,7 @@ final class OwnerCalls {
 
     private static Request createRead(ArcState state, List<Interval> intervals) {
         return new RepairRequest.ReadIntervals(
-                state.arc().id(), state.appliedIndex(), state.appliedTerm(), intervals, /* includesState= */ false);
+                state.arc().id(), state.appliedIndex(), state.appliedTerm(), intervals, /* isUnused= */ false);
     }
 
     /** Calls this node too. {@code callback} gets the responses by node id. */
@@ -169,16 +168,6 @@ final class OwnerCalls {
                         callback.accept(responses);
                     }));
         });
-    }
-
-    /**
-     * Returns false if the salvage that sends {@code request} must wait for the finalization of an upgrade. The previous release
-     * cannot read what the replay of a data arc stores. The arc of the controller has no replay, and the finalization needs it.
-     */
-    boolean isSupported(ArcReplica replica, Request request) {
-        return topology.isEnabled(request)
-                || (replica.getArcId() == Arc.CONTROLLER_ID
-                        && listPeerIds(replica).isEmpty());
     }
 
     private void callNodes(

@@ -18,7 +18,6 @@ import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.SavedFiles;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Dispatches the requests and the periodic work of scrubbing and repair. */
 public final class RepairService {
@@ -33,7 +32,7 @@ public final class RepairService {
     private final DisconnectedWrites disconnectedWrites;
     private final ArcRecreator recreator;
     private final LoggedBatchParts batchParts;
-    private final RollbackCopies rollbackCopies;
+    private final ForkedReplicas forkedReplicas;
 
     public RepairService(
             NodeContext context,
@@ -58,13 +57,26 @@ public final class RepairService {
                 new ArcSalvage(context, owners));
         this.salvageProposer = new SalvageProposer(context, replicas);
         this.recreator = new ArcRecreator(context, replicas);
+        this.forkedReplicas = new ForkedReplicas(
+                context.nodeId(),
+                context.store(),
+                context.calls(),
+                replicas,
+                new ReplicaDiscarder(
+                        context.scheduler(), context.log(), context.topology(), context.counters(), replicas, saver),
+                new OverwriteDelay(context.nodeId(), context.peers(), replicas, context::getNanos));
         this.scrubber = new Scrubber(context, replicas, pages);
         this.batchParts = new LoggedBatchParts(context, replicas, logStore, savedFiles);
-        this.rollbackCopies = new RollbackCopies(context, replicas, saver);
-        this.disconnectedWrites = new DisconnectedWrites(context, replicas, logStore, savedFiles, rollbackCopies);
+
+        this.disconnectedWrites = new DisconnectedWrites(context, replicas, logStore, savedFiles);
+    }
+
+    public ForkedReplicas getForkedReplicas() {
+        return forkedReplicas;
     }
 
     public void runMaintenance() {
+        forkedReplicas.runMaintenance();
         repairer.runMaintenance();
         salvageProposer.runMaintenance();
         disconnectedWrites.runMaintenance();
@@ -90,21 +102,21 @@ public final class RepairService {
         return disconnectedWrites.saveWrites(/* isPermanent= */ true);
     }
 
-    /** See {@link RollbackCopies#prepareDiscard}. */
-    public boolean prepareDiscard(ArcReplica replica, @Nullable Extent replaced) {
-        return rollbackCopies.prepareDiscard(replica, replaced);
-    }
-
     public void onPeerRequest(RepairRequest request, Consumer<Response> responder) {
         switch (request) {
             case RepairRequest.ReadIntervals read -> intervalSource.onRequest(read, responder);
             case RepairRequest.ComputeChecksum compute -> checksumSource.onRequest(compute, responder);
+            case RepairRequest.ComputeRowChecksum compute -> checksumSource.onRequest(compute, responder);
+            case RepairRequest.ReportRowDivergence report -> {
+                RowComparison.markDivergence(context.store(), replicas.find(report.arcId()), report.owners());
+                responder.accept(new Response.Done());
+            }
             case RepairRequest.FindRetainedRange find -> {
                 Response answer = recreator.answerRequest(find);
                 // The arc may now start empty, even if this node has missed the override.
                 responder.accept(answer instanceof Response.Done ? disconnectedWrites.keepPendingFiles() : answer);
             }
-            case RepairRequest.ConfirmSplit _ -> responder.accept(new Response.Done());
+
             case RepairRequest.FreezeReplica freeze -> freezeReplica(freeze.arcId(), responder);
             case RepairRequest.CatchUpReplica catchUp ->
                 ReplicaCatchUp.onRequest(context, replicas.find(catchUp.arcId()), catchUp.outcomes(), responder);
@@ -118,6 +130,7 @@ public final class RepairService {
                     responder.accept(keepResponse);
                 }
             }
+            case RepairRequest.ReconcileReplica reconcile -> responder.accept(forkedReplicas.answerRequest(reconcile));
             case RepairRequest.SaveBatchParts save -> batchParts.onRequest(save, responder);
             case RepairRequest.PrepareReplay prepare ->
                 saver.saveMutations(prepare, () -> readUnappliedLog(prepare), responder);

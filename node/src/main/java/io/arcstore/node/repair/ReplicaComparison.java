@@ -1,8 +1,10 @@
 package io.arcstore.node.repair;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
+import io.arcstore.model.row.RowRange;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
@@ -12,9 +14,11 @@ import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.RepairResponse.Checksum;
+import io.arcstore.protocol.RepairResponse.RowChecksum;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -22,12 +26,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares all replicas of an arc, from its leader. A log entry makes each of them retain a snapshot at the same index. The
- * leader then compares their checksums chunk by chunk, and tells each replica that differs from a majority.
+ * leader then compares the checksums of their rows and documents chunk by chunk, and tells each replica that differs from a majority.
  */
 final class ReplicaComparison {
     /** The entry changes no document, so any key other than {@link Entry#ALL_KEYS} keeps reads from waiting for it. */
@@ -81,57 +86,100 @@ final class ReplicaComparison {
                 return;
             }
             ArcState state = Objects.requireNonNull(leader.findMachine()).getState();
-            new ReplicaComparison(context, state, bytesPerSecond, callback)
-                    .compareChunk(state.arc().extent().interval().start());
+            ReplicaComparison comparison = new ReplicaComparison(context, state, bytesPerSecond, callback);
+            if (context.topology().isEnabled(Feature.CHANGE_SETS)) {
+                comparison.compareRows(RowRange.ALL.start());
+            } else {
+                comparison.compareChunk(state.arc().extent().interval().start());
+            }
+        });
+    }
+
+    private void compareRows(byte[] startKey) {
+        long startNanos = context.getNanos();
+        List<RowChecksum> checksums = new ArrayList<>();
+        Supplier<Request> requests = () -> new RepairRequest.ComputeRowChecksum(
+                state.arc().id(),
+                state.appliedIndex(),
+                state.appliedTerm(),
+                startKey,
+                checksums.isEmpty() ? null : checksums.getFirst().endKey());
+        collectChecksums(requests, RowChecksum.class, checksums, () -> {
+            RowChecksum first = checksums.getFirst();
+            Interval interval = state.arc().extent().interval();
+            List<Interval> owners =
+                    new RowRange(startKey, first.endKey()).findOwners().intersect(interval);
+            if (!owners.isEmpty()) {
+                Interval enclosing =
+                        new Interval(owners.getFirst().start(), owners.getLast().end());
+                resolveMismatch(
+                        checksums,
+                        RowChecksum::hash,
+                        new RepairRequest.ReportRowDivergence(state.arc().id(), enclosing));
+            }
+            if (Arrays.equals(first.endKey(), RowRange.ALL.end())) {
+                compareChunk(interval.start());
+            } else {
+                pauseAfterChunk(startNanos, first.byteCount(), () -> compareRows(first.endKey()));
+            }
         });
     }
 
     private void compareChunk(Position start) {
         long startNanos = context.getNanos();
         List<Checksum> checksums = new ArrayList<>();
-        collectChecksums(start, checksums, () -> {
-            Checksum first = checksums.getFirst();
-            resolveMismatch(checksums, Checksum::hash, new Interval(start, first.end()));
-            if (first.end().equals(state.arc().extent().interval().end())) {
-                resolveMismatch(checksums, Checksum::lastVersion, null);
-                if (checksums.stream().allMatch(checksum -> checksum.extent() != null)) {
-                    resolveMismatch(checksums, checksum -> Objects.requireNonNull(checksum.extent()), null);
-                }
-                context.counters().increment(Counter.COMPARED_ARCS);
-                callback.accept(new RepairResponse.Comparison(mismatchCount, unresolvedCount));
-            } else {
-                long pauseNanos = (long) (1e9 * first.byteCount() / bytesPerSecond) - (context.getNanos() - startNanos);
-                context.scheduler()
-                        .schedule(Math.clamp(pauseNanos, 0, MAX_PAUSE_NANOS), () -> compareChunk(first.end()));
-            }
-        });
-    }
-
-    /** Asks the owners in order. The first one decides where the chunk ends. */
-    private void collectChecksums(Position start, List<Checksum> checksums, Runnable onCollected) {
-        List<String> ownerIds = state.arc().owners();
-        if (checksums.size() == ownerIds.size()) {
-            onCollected.run();
-            return;
-        }
-        Request request = new RepairRequest.ComputeChecksum(
+        Supplier<Request> requests = () -> new RepairRequest.ComputeChecksum(
                 state.arc().id(),
                 state.appliedIndex(),
                 state.appliedTerm(),
                 start,
                 checksums.isEmpty() ? null : checksums.getFirst().end());
-        context.calls().call(ownerIds.get(checksums.size()), request, OwnerCalls.TIMEOUT_NANOS, response -> {
-            if (response instanceof Checksum checksum) {
-                checksums.add(checksum);
-                collectChecksums(start, checksums, onCollected);
+        collectChecksums(requests, Checksum.class, checksums, () -> {
+            Checksum first = checksums.getFirst();
+            resolveMismatch(checksums, Checksum::hash, createReport(new Interval(start, first.end())));
+            if (first.end().equals(state.arc().extent().interval().end())) {
+                resolveMismatch(checksums, Checksum::lastVersion, createReport(null));
+                if (checksums.stream().allMatch(checksum -> checksum.extent() != null)) {
+                    resolveMismatch(
+                            checksums, checksum -> Objects.requireNonNull(checksum.extent()), createReport(null));
+                }
+                context.counters().increment(Counter.COMPARED_ARCS);
+                callback.accept(new RepairResponse.Comparison(mismatchCount, unresolvedCount));
+            } else {
+                pauseAfterChunk(startNanos, first.byteCount(), () -> compareChunk(first.end()));
+            }
+        });
+    }
+
+    private void pauseAfterChunk(long startNanos, long byteCount, Runnable nextStep) {
+        long pauseNanos = (long) (1e9 * byteCount / bytesPerSecond) - (context.getNanos() - startNanos);
+        context.scheduler().schedule(Math.clamp(pauseNanos, 0, MAX_PAUSE_NANOS), nextStep);
+    }
+
+    /** Asks the owners in order. The first one decides where the chunk ends. */
+    private <T extends Response> void collectChecksums(
+            Supplier<Request> requests, Class<T> type, List<T> checksums, Runnable onCollected) {
+        List<String> ownerIds = state.arc().owners();
+        if (checksums.size() == ownerIds.size()) {
+            onCollected.run();
+            return;
+        }
+        context.calls().call(ownerIds.get(checksums.size()), requests.get(), OwnerCalls.TIMEOUT_NANOS, response -> {
+            if (type.isInstance(response)) {
+                checksums.add(type.cast(response));
+                collectChecksums(requests, type, checksums, onCollected);
             } else {
                 callback.accept(response);
             }
         });
     }
 
-    private void resolveMismatch(
-            List<Checksum> checksums, Function<Checksum, Object> field, @Nullable Interval interval) {
+    private Request createReport(@Nullable Interval interval) {
+        return new RepairRequest.ReportDivergence(state.arc().id(), interval);
+    }
+
+    /** Sends {@code report} to the owners whose {@code field} differs from that of a majority. */
+    private <T> void resolveMismatch(List<T> checksums, Function<T, Object> field, Request report) {
         List<Object> values = checksums.stream().map(field).toList();
         if (values.stream().allMatch(values.getFirst()::equals)) {
             return;
@@ -146,7 +194,6 @@ final class ReplicaComparison {
             unresolvedCount++;
             return;
         }
-        Request report = new RepairRequest.ReportDivergence(state.arc().id(), interval);
         minorityIds.forEach(nodeId -> context.calls().call(nodeId, report, OwnerCalls.TIMEOUT_NANOS, _ -> {}));
     }
 }

@@ -4,6 +4,7 @@ import io.arcstore.protocol.Mutation;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.UnreadableEntryException;
+import io.arcstore.storage.api.SavedFiles.Origin;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,19 +14,20 @@ import org.jspecify.annotations.Nullable;
 /** References to mutations of applied entries in a spill file, which can be larger than the heap. */
 final class SpilledMutations {
     /** {@code offsets} index the mutations of all writes of the entry at {@code index}. */
-    private record Selection(RaftLog log, long index, BitSet offsets) {}
+    private record Selection(RaftLog log, long index, BitSet offsets, Origin origin) {}
 
     private final List<Selection> selections = new ArrayList<>();
 
-    /** Calls {@code filter} once for each mutation of the entry at {@code index}, which must follow all earlier selections. */
-    void selectMutations(RaftLog log, long index, Predicate<Mutation> filter) {
-        List<Mutation> mutations = listMutations(log.getEntry(index));
+    /** Calls {@code filter} once for each mutation of {@code writes}, the entry at {@code index}, which must follow all earlier selections. */
+    void selectMutations(RaftLog log, long index, List<List<LoggedMutation>> writes, Predicate<Mutation> filter) {
+        List<LoggedMutation> mutations = writes.stream().flatMap(List::stream).toList();
         BitSet offsets = new BitSet();
         for (int offset = 0; offset < mutations.size(); offset++) {
-            offsets.set(offset, filter.test(mutations.get(offset)));
+            offsets.set(offset, filter.test(mutations.get(offset).mutation()));
         }
         if (!offsets.isEmpty()) {
-            selections.add(new Selection(log, index, offsets));
+            selections.add(
+                    new Selection(log, index, offsets, mutations.getFirst().origin()));
         }
     }
 
@@ -38,8 +40,8 @@ final class SpilledMutations {
      * an entry has been compacted or damaged since its selection.
      */
     @Nullable
-    List<Mutation> removeLastChunk(long maxBytes) {
-        List<Mutation> newestFirst = new ArrayList<>();
+    List<LoggedMutation> removeLastChunk(long maxBytes) {
+        List<LoggedMutation> newestFirst = new ArrayList<>();
         long byteCount = 0;
         while (byteCount < maxBytes && !selections.isEmpty()) {
             Selection selection = selections.removeLast();
@@ -47,7 +49,10 @@ final class SpilledMutations {
             if (entry == null) {
                 return null;
             }
-            List<Mutation> mutations = listMutations(entry);
+            List<LoggedMutation> mutations =
+                    LoggedMutation.listWrites(UnappliedWrites.decodeCommand(entry), selection.origin()).stream()
+                            .flatMap(List::stream)
+                            .toList();
             newestFirst.addAll(selection.offsets().stream()
                     .mapToObj(mutations::get)
                     .toList()
@@ -63,9 +68,5 @@ final class SpilledMutations {
         } catch (UnreadableEntryException _) {
             return null;
         }
-    }
-
-    private static List<Mutation> listMutations(Entry entry) {
-        return UnappliedWrites.listWrites(entry).stream().flatMap(List::stream).toList();
     }
 }

@@ -33,7 +33,7 @@ final class UnappliedLogReader {
     private final Topology topology;
     private final IntervalSet lostIntervals;
     private final List<LoggedOutcomes> logs = new ArrayList<>();
-    private final List<Mutation> affectedMutations = new ArrayList<>();
+    private final List<LoggedMutation> affectedMutations = new ArrayList<>();
 
     private final SpilledMutations spilledMutations = new SpilledMutations();
 
@@ -63,7 +63,7 @@ final class UnappliedLogReader {
                     readAppliedEntries(arcId, log, appliedIndex);
                 }
                 if (machine != null) {
-                    UnappliedWrites.forEachOpenWrite(machine, this::addIfAffected);
+                    LoggedMutation.listOpenWrites(machine).forEach(this::addIfAffected);
                 }
                 readLog(arcId, log, appliedIndex);
             }
@@ -84,7 +84,7 @@ final class UnappliedLogReader {
     }
 
     /** Returns the mutations in the lost intervals, and all from the first unapplied write that reads a lost document. */
-    List<Mutation> getAffectedMutations() {
+    List<LoggedMutation> getAffectedMutations() {
         return affectedMutations;
     }
 
@@ -92,10 +92,12 @@ final class UnappliedLogReader {
         long unreadableCount = 0;
         for (long index = log.getBaseIndex() + 1; index <= appliedIndex; index++) {
             try {
+                List<List<LoggedMutation>> writes =
+                        listWrites(arcId, log.getPosition(index), UnappliedWrites.decodeCommand(log.getEntry(index)));
                 if (index <= log.getSpilledIndex()) {
-                    spilledMutations.selectMutations(log, index, this::trackIfLost);
+                    spilledMutations.selectMutations(log, index, writes, this::trackIfLost);
                 } else {
-                    UnappliedWrites.listWrites(log.getEntry(index)).forEach(this::addLostMutations);
+                    writes.forEach(this::addLostMutations);
                 }
             } catch (UnreadableEntryException _) {
                 unreadableCount++;
@@ -116,7 +118,7 @@ final class UnappliedLogReader {
             byte[] encoded = log.getEntry(index).command();
             if (encoded.length > 0) {
                 Command command = Command.CODEC.decode(encoded);
-                UnappliedWrites.listWrites(command).forEach(this::addIfAffected);
+                listWrites(arcId, log.getPosition(index), command).forEach(this::addIfAffected);
                 outcomes.addAll(Command.listOutcomes(command));
                 if (command instanceof Command.SplitArc splitArc
                         && splitArc.split() instanceof Split.StripeSplit split
@@ -161,20 +163,26 @@ final class UnappliedLogReader {
         return Position.MAX;
     }
 
-    private void addIfAffected(List<Mutation> write) {
+    private List<List<LoggedMutation>> listWrites(long arcId, LogPosition position, @Nullable Command command) {
+        ArcReplica replica = replicas.find(arcId);
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        return LoggedMutation.listWrites(arcId, position, command, machine == null ? null : machine.getTransactions());
+    }
+
+    private void addIfAffected(List<LoggedMutation> write) {
         if (!affectedMutations.isEmpty()
                 || !spilledMutations.isEmpty()
-                || write.stream().anyMatch(this::readsLostDocument)) {
+                || write.stream().map(LoggedMutation::mutation).anyMatch(this::readsLostDocument)) {
             affectedMutations.addAll(write);
         } else {
             addLostMutations(write);
         }
     }
 
-    private void addLostMutations(List<Mutation> write) {
-        for (Mutation mutation : write) {
-            if (trackIfLost(mutation)) {
-                affectedMutations.add(mutation);
+    private void addLostMutations(List<LoggedMutation> write) {
+        for (LoggedMutation logged : write) {
+            if (trackIfLost(logged.mutation())) {
+                affectedMutations.add(logged);
             }
         }
     }

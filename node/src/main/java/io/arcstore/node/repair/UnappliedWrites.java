@@ -39,7 +39,7 @@ final class UnappliedWrites {
     }
 
     /** Visits the writes of the open transactions. */
-    static void forEachOpenWrite(ArcStateMachine machine, Consumer<List<Mutation>> visitor) {
+    private static void forEachOpenWrite(ArcStateMachine machine, Consumer<List<Mutation>> visitor) {
         Transactions open = machine.getTransactions();
         if (open.coordinated() != null) {
             open.coordinated().getMutations().forEach(visitor);
@@ -47,10 +47,6 @@ final class UnappliedWrites {
         if (open.prepared() != null) {
             open.prepared().effects().forEach(visitor);
         }
-    }
-
-    static List<List<Mutation>> listWrites(Entry entry) {
-        return listWrites(decodeCommand(entry));
     }
 
     static @Nullable Command decodeCommand(Entry entry) {
@@ -61,15 +57,23 @@ final class UnappliedWrites {
     static List<List<Mutation>> listWrites(@Nullable Command command) {
         return switch (command) {
             case null -> List.of();
+            case Command.ApplyChangeSet apply -> List.of(apply.changeSet().listMutations());
             case Command.ApplyWrite apply -> List.of(apply.write().mutations());
             case Command.BeginTransaction begin ->
                 begin.writes().stream().map(Request.Write::mutations).toList();
             case Command.PrepareTransaction prepare -> prepare.writes();
             case Command.DecideTransaction _,
+                    Command.EnableChangeSets _,
+                    Command.ConfigureCapture _,
+                    Command.ConfigureIndexes _,
+                    Command.AdvanceIndexes _,
+                    Command.RecordExpiryAudit _,
                     Command.FinishTransaction _,
                     Command.ForgetTransaction _,
                     Command.BeginUnsealing _,
                     Command.SealInterval _,
+                    Command.InvalidateSeals _,
+                    Command.RemoveSeals _,
                     Command.AdvanceVersion _,
                     Command.RecoverArc _,
                     Command.SetFence _,

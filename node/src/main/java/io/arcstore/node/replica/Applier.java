@@ -1,5 +1,6 @@
 package io.arcstore.node.replica;
 
+import io.arcstore.node.change.PatchResolver;
 import io.arcstore.node.core.ByteSemaphore;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
@@ -23,21 +24,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Applier {
 
-    private static final int MAX_RUN_BYTES = 1 << 20;
+    private static final int MAX_RUN_BYTES = ApplyScheduler.MAX_RUN_BYTES;
 
     /** The ratio of the heap of a decoded run to its encoded size, for the smallest mutations. */
     private static final int DECODED_SIZE_RATIO = 6;
 
     private static final int MAX_RUN_LENGTH = 1 << 14;
 
-    /** A long backlog refills the store as soon as it has room, so it must leave a part to the other replicas. */
-    private static final double BACKLOG_STORE_SHARE = 0.75;
-
     private final ArcReplica replica;
     private final ArcStateMachine machine;
     private final BufferedStore store;
     private final Scheduler scheduler;
     private final WriteBudgets budgets;
+    private final ApplyScheduler.Account account;
     private boolean isWaiting;
     private boolean isApplyingAlone;
 
@@ -52,6 +51,8 @@ final class Applier {
         this.store = context.store();
         this.scheduler = context.scheduler();
         this.budgets = budgets;
+        this.account = budgets.getApplyScheduler()
+        .new Account(this::hasCommittedBacklog, replica::isAwaitedByWrites, this::resume);
     }
 
     void applyCommitted() {
@@ -59,9 +60,8 @@ final class Applier {
                 && isAttached()
                 && machine.canApply()
                 && machine.getAppliedIndex() < replica.getRaft().getLog().getCommitIndex()) {
-            if (store.isOverCapacity(getStoreShare())) {
+            if (!account.tryStartRun()) {
                 isWaiting = true;
-                store.awaitCapacity(this::resume);
                 return;
             }
             if (countUnappliedBytes(1) > MAX_RUN_BYTES) {
@@ -93,9 +93,8 @@ final class Applier {
         return log.getByteCount(machine.getAppliedIndex(), log.getCommitIndex());
     }
 
-    /** Returns the share of the store's limit of unwritten bytes up to which this replica may apply entries. */
-    private double getStoreShare() {
-        return isAttached() && countCommittedBacklogBytes() > MAX_RUN_BYTES ? BACKLOG_STORE_SHARE : 1;
+    private boolean hasCommittedBacklog() {
+        return isAttached() && countCommittedBacklogBytes() > MAX_RUN_BYTES;
     }
 
     /** Returns the encoded size of the next {@code entryCount} entries. */
@@ -106,6 +105,10 @@ final class Applier {
 
     private void startRun() {
         List<DecodedEntry> run = decodeRun(runLengthLimit);
+        if (hasPatch(run.getFirst().command())) {
+            applyAlone();
+            return;
+        }
         WorkingSet workingSet = createWorkingSet(run);
         if (workingSet.loadFromCache(store, machine.getKeyspace())) {
             applyRun(run, workingSet);
@@ -161,7 +164,7 @@ final class Applier {
                 index++) {
             Entry entry = log.getEntry(index);
             Command command = replica.decodeCommand(index, entry);
-            boolean isWrite = Command.isPlainWrite(command);
+            boolean isWrite = Command.isPlainWrite(command) && !hasPatch(command);
             if (isWrite || run.isEmpty()) {
                 run.add(new DecodedEntry(entry, command));
             }
@@ -173,7 +176,7 @@ final class Applier {
     }
 
     private void applyRun(List<DecodedEntry> run, WorkingSet workingSet) {
-        double storeShare = getStoreShare();
+        double storeShare = account.getStoreShare();
         runLengthLimit = Math.min(MAX_RUN_LENGTH, 2 * runLengthLimit);
         for (int offset = 0; offset < run.size() && isAttached(); offset++) {
             if (!applyEntry(run.get(offset), workingSet)) {
@@ -201,7 +204,16 @@ final class Applier {
         acquireWhileAttached(budgets.getLargeWrites(), heapBytes, () -> {
             DecodedEntry decoded = decodeRun(1).getFirst();
             WorkingSet workingSet = new WorkingSet();
-            if (applyEntry(decoded, workingSet)) {
+            if (decoded.command() instanceof Command.ApplyChangeSet apply && hasPatch(apply)) {
+                PatchResolver.resolvePatches(apply.changeSet(), store, machine.getKeyspace(), resolved -> {
+                    if (resolved.isPresent() && isAttached()) {
+                        applyEntry(
+                                new DecodedEntry(decoded.entry(), new Command.ApplyChangeSet(resolved.get())),
+                                workingSet);
+                    }
+                    finishApplyingAlone(heapBytes, resolved.isPresent());
+                });
+            } else if (applyEntry(decoded, workingSet)) {
                 finishApplyingAlone(heapBytes, true);
             } else {
                 workingSet.evaluateOffLoop(store, machine.getKeyspace(), isEvaluated -> {
@@ -212,6 +224,11 @@ final class Applier {
                 });
             }
         });
+    }
+
+    private static boolean hasPatch(@Nullable Command command) {
+        return command instanceof Command.ApplyChangeSet apply
+                && apply.changeSet().hasPatch();
     }
 
     /** Large effects, and the encoded state of a transaction, stay on the heap until the store has written them. */
@@ -237,8 +254,11 @@ final class Applier {
             replica.restartApplier();
             return true;
         }
+        long previousPutBytes = store.getPutBytes();
         Outcome outcome = machine.apply(decoded.entry(), decoded.command(), workingSet);
         if (outcome != null) {
+            // A small patch can rewrite a large document.
+            account.chargeBytes(Math.max(decoded.entry().getByteCount(), store.getPutBytes() - previousPutBytes));
             machine.getDamage().setNextEntryUnreadable(false);
             replica.onApplied(decoded.entry(), decoded.command(), outcome);
         }

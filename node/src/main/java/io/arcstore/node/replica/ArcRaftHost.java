@@ -18,19 +18,30 @@ import io.arcstore.raft.RaftHost;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.raft.Urgency;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the Raft instance of one replica to the services that all replicas of the node share. */
 final class ArcRaftHost implements RaftHost {
+    /** A node with a slow link or a starved CPU uses less of a core. */
+    private static final double MIN_BUSY_UTILIZATION = 0.65;
+
+    private static final int MIN_BUSY_ENTRIES = 64;
+
+    /** Longer than a node stays slow after its last delay. */
+    private static final long BUSY_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final ArcReplica replica;
     private final ReplicaRegistry replicas;
     private final NodeContext context;
+    private long busyEndNanos;
 
     ArcRaftHost(ArcReplica replica, ReplicaRegistry replicas, NodeContext context) {
         this.replica = replica;
         this.replicas = replicas;
         this.context = context;
+        this.busyEndNanos = context.getNanos();
     }
 
     @Override
@@ -48,13 +59,30 @@ final class ArcRaftHost implements RaftHost {
         return context.peers().getState(nodeId, replica.getArcId());
     }
 
+    /** A node that the load of this arc make slow keeps it. A successor would be as slow, and has not compiled the code of a leader. */
     @Override
     public NodeSpeed getSpeed(String nodeId) {
-        return context.peers().getSpeed(nodeId);
+        NodeSpeed speed = context.peers().getSpeed(nodeId);
+        boolean isCausedByArc = nodeId.equals(context.nodeId())
+                && context.scheduler().getUtilization() >= MIN_BUSY_UTILIZATION
+                && updateBusyState();
+        return isCausedByArc && speed == NodeSpeed.SLOW ? NodeSpeed.NORMAL : speed;
+    }
+
+    /** Returns whether the arc has recently had many writes or transactions in progress. */
+    private boolean updateBusyState() {
+        ArcStateMachine machine = replica.findMachine();
+        if (machine != null
+                && (machine.getTransactionRows().isBusy()
+                        || replica.getRaft().getLog().getLastIndex() - machine.getAppliedIndex() >= MIN_BUSY_ENTRIES)) {
+            busyEndNanos = context.getNanos() + BUSY_RETENTION_NANOS;
+        }
+        return context.getNanos() - busyEndNanos < 0;
     }
 
     @Override
     public void send(String nodeId, RaftMessage message, Urgency urgency) {
+        replica.getPublisher().publishLog();
         long payloadBytes = 0;
         if (message instanceof RaftMessage.Append append) {
             for (Entry entry : append.entries()) {
@@ -120,8 +148,14 @@ final class ArcRaftHost implements RaftHost {
     }
 
     @Override
-    public void confirmInvolvedNodes(Runnable onCurrent) {
-        replicas.getEnvironment().confirmTopology(replica.getArcId(), () -> runUnlessClosed(onCurrent));
+    public void confirmInvolvedNodes(List<String> voterIds, Runnable onCurrent) {
+        replicas.getEnvironment().confirmTopology(replica.getArcId(), voterIds, () -> runUnlessClosed(onCurrent));
+    }
+
+    @Override
+    public long getAutoRecoveryDelayNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(
+                context.topology().get().getCluster().autoRecoveryDelayMillis());
     }
 
     @Override
@@ -134,16 +168,11 @@ final class ArcRaftHost implements RaftHost {
     }
 
     @Override
-    public boolean canRecoverLostCommits() {
-        return replica.getArcId() == Arc.CONTROLLER_ID || RecoveryCommands.isEnabled(context);
-    }
-
-    @Override
     public byte @Nullable [] createRecoveryCommand() {
         // The version of the controller is the epoch, and ControllerStore records its recoveries.
         return replica.getArcId() == Arc.CONTROLLER_ID
                 ? null
-                : Command.CODEC.encode(replica.getRecoveryCommands().createSupported(/* keepsTransaction= */ false));
+                : Command.CODEC.encode(replica.getRecoveryCommands().createCommand(/* keepsTransaction= */ false));
     }
 
     @Override

@@ -3,14 +3,17 @@ package io.arcstore.node.replica;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Move;
 import io.arcstore.model.Placement;
-import io.arcstore.model.Position;
 import io.arcstore.model.Split;
 import io.arcstore.model.Usage;
+import io.arcstore.node.change.ChangeSet;
+import io.arcstore.node.change.ChangeSetListener;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.lifecycle.DurableReplica;
+import io.arcstore.node.lifecycle.PartialSnapshots;
 import io.arcstore.node.lifecycle.ReplicaLifecycle;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
@@ -18,8 +21,6 @@ import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.state.OutcomeTracker;
-import io.arcstore.node.store.MetadataKind;
-import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.raft.Entry;
@@ -28,7 +29,6 @@ import io.arcstore.raft.RaftMessage;
 import io.arcstore.raft.RaftNode;
 import io.arcstore.raft.TargetConfiguration;
 import io.arcstore.raft.Voter;
-import io.arcstore.storage.api.StoreOperation;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +45,10 @@ public final class ArcReplica {
     private static final long MAX_UNAPPLIED_BYTES = 24 << 20;
 
     /** Any key other than {@link Entry#ALL_KEYS}, so that reads on followers do not wait for the entry. */
-    static final long NO_ROOT_KEY = ~Entry.ALL_KEYS;
+    public static final long NO_ROOT_KEY = ~Entry.ALL_KEYS;
+
+    /** Makes an entry a barrier for evaluations. It is not {@link Entry#ALL_KEYS}, so reads do not wait for it. */
+    public static final long BARRIER_KEY = 1;
 
     /** The entry with the outcomes can follow the largest patches, whose evaluation takes seconds. */
     private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -61,12 +64,14 @@ public final class ArcReplica {
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final RaftNode raft;
+    private final ReplicaPublisher publisher;
     private final Proposals proposals = new Proposals();
     private final Waiters waiters = new Waiters();
     /** Their writes are already admitted, so they do not count toward {@link #MAX_WAITERS}. */
     private final Waiters outcomeWaiters = new Waiters();
 
     private final OutcomeProposer outcomeProposer;
+    private final AppendAdmission appendAdmission;
     private final RecoveryCommands recoveryCommands;
     private @Nullable ArcStateMachine machine;
     private @Nullable Applier applier;
@@ -81,11 +86,13 @@ public final class ArcReplica {
     /** The term in which this replica leads, or 0. */
     private long ledTerm;
 
+    /** The last entry of this leader's log that is from an earlier term, or that can change the arc without being a change set. */
+    private long barrierIndex;
+
     private boolean wasEstablishedLeader;
     private boolean isPlacementOperationProposed;
-    private boolean isOverEntryBudget;
     private boolean isClosed;
-    private long readCount;
+
     boolean isDirty;
     boolean isTicking;
 
@@ -100,8 +107,10 @@ public final class ArcReplica {
                 new Voter(context.nodeId(), durable.getIncarnationId()),
                 durable.getLog(),
                 new ArcRaftHost(this, replicas, context));
+        this.publisher = new ReplicaPublisher(arcId, raft, replicas.getPublished(), this::markDirty);
+        this.appendAdmission = new AppendAdmission(this, context, replicas.getWriteBudgets());
         this.outcomeProposer = new OutcomeProposer(this, context);
-        this.recoveryCommands = new RecoveryCommands(this, context);
+        this.recoveryCommands = new RecoveryCommands(this, context, replicas::isRollbackAccepted);
         this.machine = machine;
         this.applier = machine == null ? null : createApplier(machine);
     }
@@ -153,7 +162,7 @@ public final class ArcReplica {
 
     /** Returns whether {@link WriteBudgets} refused the last entries from the leader. */
     public boolean isOverEntryBudget() {
-        return isOverEntryBudget;
+        return appendAdmission.isOverEntryBudget();
     }
 
     public Integrity getIntegrity() {
@@ -173,7 +182,11 @@ public final class ArcReplica {
     }
 
     public void countRead() {
-        readCount++;
+        publisher.getPublished().countRead();
+    }
+
+    ReplicaPublisher getPublisher() {
+        return publisher;
     }
 
     /** Makes the replica store, send and apply what it can at the end of this iteration of the event loop. */
@@ -196,6 +209,30 @@ public final class ArcReplica {
                         ? command
                         : null,
                 callback);
+        if (rootHash != NO_ROOT_KEY) {
+            barrierIndex = raft.getLog().getLastIndex();
+        }
+    }
+
+    /** Returns whether this leader has applied every entry that its own change sets do not describe. It may first log a recovery. */
+    public boolean hasAppliedBarrier() {
+        trackLeadership();
+        recoveryCommands.proposeAfterOverride();
+        return machine != null && machine.getAppliedIndex() >= barrierIndex;
+    }
+
+    /** Returns a number that changes with each new barrier; see {@link #hasAppliedBarrier}. */
+    public long getBarrierIndex() {
+        return barrierIndex;
+    }
+
+    /** Proposes {@code changeSet}, as {@link #hasAppliedBarrier} has just allowed. This replica applies {@code resolved}, which has no patch. */
+    public void proposeChangeSet(long rootHash, ChangeSet changeSet, ChangeSet resolved, Consumer<Outcome> callback) {
+        long index = raft.propose(
+                changeSet.affectsPages() ? rootHash : NO_ROOT_KEY,
+                Command.CODEC.encode(new Command.ApplyChangeSet(changeSet)));
+        proposals.add(index, raft.getTerm(), new Command.ApplyChangeSet(resolved), callback);
+        markDirty();
     }
 
     /** A caller that holds the mutations until {@code callback} passes {@code decoded}, so that applying does not copy them. */
@@ -235,14 +272,14 @@ public final class ArcReplica {
         }
         OutcomeTracker outcomes = applied.getOutcomes();
         long index = applied.getAppliedIndex();
-        if (outcomes.canAcknowledgeThrough(index)) {
+        if (outcomes.isLoggedThrough(index)) {
             callback.accept(outcome);
         } else {
             replicas.startTicking(this);
             outcomeWaiters.add(
-                    () -> outcomes.canAcknowledgeThrough(index) || !raft.isLeader(),
+                    () -> outcomes.isLoggedThrough(index) || !raft.isLeader(),
                     context.getNanos() + OUTCOME_TIMEOUT_NANOS,
-                    () -> callback.accept(outcomes.canAcknowledgeThrough(index) ? outcome : UNLOGGED_OUTCOME));
+                    () -> callback.accept(outcomes.isLoggedThrough(index) ? outcome : UNLOGGED_OUTCOME));
         }
     }
 
@@ -260,7 +297,7 @@ public final class ArcReplica {
                 context.store().isUsageExact(arcId),
                 raft.getLiveVoters(),
                 raft.getAwaitedNodes(),
-                readCount,
+                publisher.getPublished().getReadCount(),
                 machine == null ? 0 : machine.getWriteSample().getMutationCount(),
                 getIntegrity() != Integrity.INTACT,
                 getIntegrity() == Integrity.UNREPAIRABLE,
@@ -269,11 +306,6 @@ public final class ArcReplica {
                 machine == null || installingArc != null || machine.getDamage().isRebuilding() || raft.isCatchingUp(),
                 raft.getLaggingFollowerIds(),
                 raft.getSnapshotReceiverIds());
-    }
-
-    public PeerMessage.SnapshotRequest createSnapshotRequest(long transferId, int maxBytes, @Nullable Position after) {
-        LogPosition target = raft.getSnapshotTarget();
-        return new PeerMessage.SnapshotRequest(arcId, transferId, target.index(), target.term(), maxBytes, after, null);
     }
 
     /** Returns whether the snapshot of {@code state} should replace this replica's own state. */
@@ -301,8 +333,8 @@ public final class ArcReplica {
      */
     public void beginSnapshot(ArcState state) {
         discardState();
-        replicas.getRetainedRanges().deleteReplaced(state.arc().extent());
         installingArc = state.arc();
+        replicas.getRetainedRanges().deleteReplaced(state.arc().extent());
         receivedUsage = Usage.ZERO;
     }
 
@@ -316,17 +348,15 @@ public final class ArcReplica {
             installingMachine.deleteState();
         }
         if (installingArc != null) {
-            ArcStateMachine.deleteDocuments(context.store(), installingArc);
+            PartialSnapshots.deleteSnapshot(context.store(), installingArc);
         }
         installingMachine = null;
         installingArc = null;
     }
 
-    /** Stores the state of a snapshot whose documents are all in the store. */
-    public void storeSnapshotState(ArcStateMachine restored) {
+    /** Takes note that the caller stores {@code restored}, so that {@link #abortSnapshot} deletes it. */
+    public void setInstallingMachine(ArcStateMachine restored) {
         installingMachine = restored;
-        restored.scheduleStore();
-        context.store().add(new StoreOperation.DeleteMetadata(MetadataKind.PARTIAL_SNAPSHOT.createKey(arcId, 0)), 0);
     }
 
     /** Starts from a snapshot that is durable in the store. */
@@ -381,6 +411,10 @@ public final class ArcReplica {
         return (applier != null && applier.hasBacklog()) || getIntegrity() != Integrity.INTACT;
     }
 
+    boolean isAwaitedByWrites() {
+        return raft.isLeader() || appendAdmission.isBlockingCommit();
+    }
+
     /** Returns whether the replica has applied all that it can. */
     boolean isAppliedOrSuspended() {
         return isApplied() || (machine != null && machine.getDamage().isSuspended());
@@ -392,8 +426,8 @@ public final class ArcReplica {
 
     void onMessage(String senderId, RaftMessage message) {
         if (!(message instanceof RaftMessage.Append append)
-                || append.entries().isEmpty()
-                || admitEntries(append.entries())) {
+                || appendAdmission.admitAppend(
+                        append, applier != null && applier.countCommittedBacklogBytes() > MAX_UNAPPLIED_BYTES)) {
             raft.step(senderId, message);
             markDirty();
         }
@@ -411,10 +445,12 @@ public final class ArcReplica {
     void process() {
         trackLeadership();
         raft.flush();
-        if (applier != null) {
+        if (applier != null && !isApplied()) {
+            publisher.publishLog();
             applier.applyCommitted();
         }
         if (machine != null) {
+            publisher.publishApplied(machine);
             durable.clearLostEntriesIfAdmitted(context.nodeId(), machine.getMembership());
         }
         // A salvage also saves the entries that a frozen replica applies, so they are not compacted.
@@ -444,6 +480,11 @@ public final class ArcReplica {
 
     void onApplied(Entry entry, @Nullable Command command, Outcome outcome) {
         ArcStateMachine applied = Objects.requireNonNull(machine);
+        if (command instanceof Command.ApplyChangeSet apply) {
+            for (ChangeSetListener listener : replicas.getChangeSetListeners()) {
+                listener.onApplied(applied.getArc(), apply.changeSet());
+            }
+        }
         boolean isPlainWrite = Command.isPlainWrite(command);
         if (!isPlainWrite) {
             // Reads on the followers wait for these entries, so their commit is announced at once.
@@ -467,6 +508,7 @@ public final class ArcReplica {
     /** Deletes everything that the replica has stored. */
     void close() {
         isClosed = true;
+        replicas.getPublished().removeReplica(arcId);
         discardState();
         waiters.runDue(context.getNanos(), true);
         outcomeWaiters.runDue(context.getNanos(), true);
@@ -489,20 +531,8 @@ public final class ArcReplica {
         return new Applier(this, applied, context, replicas.getWriteBudgets());
     }
 
-    private boolean admitEntries(List<Entry> entries) {
-        long byteCount = 0;
-        for (Entry entry : entries) {
-            byteCount += entry.getByteCount();
-        }
-        if ((applier != null && applier.countCommittedBacklogBytes() > MAX_UNAPPLIED_BYTES)
-                || context.log().isOverCapacity()) {
-            return false;
-        }
-        isOverEntryBudget = !replicas.getWriteBudgets().admitEntries(this, byteCount);
-        return !isOverEntryBudget;
-    }
-
     private void discardState() {
+        publisher.withdrawApplied();
         abortSnapshot();
         if (machine != null) {
             machine.deleteState();
@@ -524,6 +554,7 @@ public final class ArcReplica {
         boolean hasLostTerm = ledTerm != 0 && term != ledTerm;
         if (term != 0 && term != ledTerm) {
             context.counters().increment(Counter.LEADERSHIPS_GAINED);
+            barrierIndex = raft.getLog().getLastIndex();
         }
         ledTerm = term;
         wasEstablishedLeader = raft.isEstablishedLeader();
@@ -533,7 +564,7 @@ public final class ArcReplica {
         replicas.getEnvironment().onReplicaChanged(this);
     }
 
-    /** Proposes the fence or the split that the topology asks for, one at a time. */
+    /** Proposes the fence, the split or the switch to change sets that the topology asks for, one at a time. */
     private void proposePlacementOperation(ArcStateMachine current) {
         if (placement == null || isPlacementOperationProposed || !canChangePlacement()) {
             return;
@@ -541,29 +572,34 @@ public final class ArcReplica {
         Split split = placement.split();
         if (placement.arc().splitEpoch() > current.getArc().splitEpoch()
                 && placement.arc().revision() > current.getArc().revision()
-                && isApplied()
-                && RecoveryCommands.isEnabled(context)) {
+                && isApplied()) {
             // The topology has a split that the election did not know to be lost.
             isPlacementOperationProposed = true;
             propose(
                     Entry.ALL_KEYS,
-                    recoveryCommands.createSupported(/* keepsTransaction= */ false),
+                    recoveryCommands.createCommand(/* keepsTransaction= */ false),
                     _ -> isPlacementOperationProposed = false);
-        } else if (placement.isFencePending(current.getArc())) {
+        } else if (placement.isFenceNext(current.getArc())) {
+            if (!current.getTransactionRows().permitsFence(placement.desiredFence())) {
+                return;
+            }
             isPlacementOperationProposed = true;
             propose(
                     Entry.ALL_KEYS,
                     new Command.SetFence(placement.desiredFence(), List.of()),
                     _ -> isPlacementOperationProposed = false);
-        } else if (split != null && split.epoch() > current.getArc().splitEpoch()) {
+        } else if (split != null
+                && split.epoch() > current.getArc().splitEpoch()
+                && !current.getTransactionRows().hasIntent()) {
             isPlacementOperationProposed = true;
             Command command = new Command.SplitArc(split, raft.getSelf(), /* inheritsOutcomes= */ true);
-            propose(
-                    Entry.ALL_KEYS,
-                    context.topology().isEnabled(command)
-                            ? command
-                            : new Command.SplitArc(split, raft.getSelf(), /* inheritsOutcomes= */ false),
-                    _ -> isPlacementOperationProposed = false);
+            propose(Entry.ALL_KEYS, command, _ -> isPlacementOperationProposed = false);
+        } else if (!current.usesChangeSets()
+                && arcId != Arc.CONTROLLER_ID
+                && context.topology().isEnabled(Feature.CHANGE_SETS)
+                && current.getTransactions().isIdle(current.getArc().extent())) {
+            isPlacementOperationProposed = true;
+            propose(Entry.ALL_KEYS, new Command.EnableChangeSets(), _ -> isPlacementOperationProposed = false);
         }
     }
 

@@ -7,10 +7,13 @@ import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.core.PeerCalls;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Outcome;
+import io.arcstore.protocol.CommitRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.write.Statement;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /** Builds refusals that tell the caller where to go next. */
 public final class ErrorResponses {
     private static final long RELAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Each timeout makes the caller send the request again, so a large one gets the time for its evaluation. */
+    private static final long RELAY_NANOS_PER_BYTE = 1000;
 
     private final NodeContext context;
     private final ReplicaRegistry replicas;
@@ -67,7 +73,10 @@ public final class ErrorResponses {
         if (leaderId == null) {
             responder.accept(createNotOwner(arcId, root, "does not lead"));
         } else {
-            context.calls().call(leaderId, request, RELAY_TIMEOUT_NANOS, responder);
+            long byteCount = request instanceof CommitRequest.Prepare prepare && !PeerCalls.isSmallStep(prepare)
+                    ? Statement.countBytes(prepare.statements())
+                    : 0;
+            context.calls().call(leaderId, request, RELAY_TIMEOUT_NANOS + RELAY_NANOS_PER_BYTE * byteCount, responder);
         }
     }
 
@@ -119,7 +128,9 @@ public final class ErrorResponses {
                 context.topology().get().getEpoch(),
                 machine == null ? 0 : machine.getAppliedIndex(),
                 replica == null ? null : findLiveLeader(replica),
-                isWrongRoute ? getRoutes(arcId, machine, root) : List.of());
+                isWrongRoute ? getRoutes(arcId, machine, root) : List.of(),
+                List.of(),
+                refused.operationIndex());
     }
 
     public @Nullable String findLiveLeader(ArcReplica replica) {

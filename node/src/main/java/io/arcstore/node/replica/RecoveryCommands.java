@@ -1,13 +1,16 @@
 package io.arcstore.node.replica;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Feature;
 import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.raft.Entry;
+import io.arcstore.raft.RaftLog;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /**
  * Creates the entry with which an arc continues after it may have lost committed entries.
@@ -16,7 +19,6 @@ import java.util.Objects;
  * The state of the arc stores the id of that override, so this holds across restarts, elections and splits.
  */
 public final class RecoveryCommands {
-    private static final int FORMAT_VERSION = 6;
 
     /** Exceeds the number of lost writes. A random addition separates two recoveries of which one was itself lost. */
     private static final long MIN_VERSION_GAP = 1L << 40;
@@ -25,20 +27,18 @@ public final class RecoveryCommands {
 
     private final ArcReplica replica;
     private final NodeContext context;
+    private final BooleanSupplier hasOperatorConsent;
 
     /** The term and the override of the last created entry, which may not be applied yet. */
     private long proposedTerm;
 
     private long proposedOverrideId;
 
-    RecoveryCommands(ArcReplica replica, NodeContext context) {
+    /** {@code hasOperatorConsent} tells whether {@code cluster recover} has just run on this node. */
+    RecoveryCommands(ArcReplica replica, NodeContext context, BooleanSupplier hasOperatorConsent) {
+        this.hasOperatorConsent = hasOperatorConsent;
         this.replica = replica;
         this.context = context;
-    }
-
-    /** Returns whether every replica can apply a {@link Command.RecoverArc}, and what follows from one. */
-    public static boolean isEnabled(NodeContext context) {
-        return context.topology().getVersion().enabled() >= FORMAT_VERSION;
     }
 
     /** On the leader of a data arc: proposes the entry if the arc has none for the last override. */
@@ -56,16 +56,13 @@ public final class RecoveryCommands {
 
     /** Proposes the entry if this replica leads a data arc and can log it. */
     public void proposeIfLeading() {
-        if (replica.getArcId() != Arc.CONTROLLER_ID
-                && replica.getRaft().canPropose()
-                && !replica.isInSalvage()
-                && isEnabled(context)) {
-            replica.propose(Entry.ALL_KEYS, createSupported(/* keepsTransaction= */ true), _ -> {});
+        if (replica.getArcId() != Arc.CONTROLLER_ID && replica.getRaft().canPropose() && !replica.isInSalvage()) {
+            replica.propose(Entry.ALL_KEYS, createCommand(/* keepsTransaction= */ true), _ -> {});
         }
     }
 
-    /** The caller appends the result to the log, and {@link #isEnabled} must hold. */
-    Command createSupported(boolean keepsTransaction) {
+    /** The caller appends the result to the log. */
+    Command createCommand(boolean keepsTransaction) {
         ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
         long versionGap = context.random().nextLong(MIN_VERSION_GAP, MAX_VERSION_GAP);
         proposedTerm = replica.getRaft().getTerm();
@@ -76,7 +73,16 @@ public final class RecoveryCommands {
                 versionGap,
                 context.scheduler().getWallClockMillis(),
                 proposedOverrideId,
-                keepsTransaction);
+                keepsTransaction,
+                isLossAccepted(machine));
+    }
+
+    /** Only an operator can have an arc created again. */
+    private boolean isLossAccepted(ArcStateMachine machine) {
+        return context.topology().isEnabled(Feature.ARC_POSITIONS)
+                && (hasOperatorConsent.getAsBoolean()
+                        || machine.getOverrideId() != getOverrideId()
+                        || machine.getAppliedTerm() == RaftLog.RECREATED_TERM);
     }
 
     private long getOverrideId() {

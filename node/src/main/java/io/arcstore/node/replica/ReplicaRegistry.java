@@ -1,10 +1,12 @@
 package io.arcstore.node.replica;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Extent;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
+import io.arcstore.node.change.ChangeSetListener;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.lifecycle.DurableReplica;
@@ -58,10 +60,12 @@ public final class ReplicaRegistry {
     private final ReplicaEnvironment environment;
     private final Long2ObjectLinkedOpenHashMap<ArcReplica> replicas = new Long2ObjectLinkedOpenHashMap<>();
     private final Deque<ArcReplica> dirtyReplicas = new ArrayDeque<>();
+    private final PublishedReplicas published = new PublishedReplicas();
     private final ReplicaLifecycle lifecycle;
     private final RetainedRanges retainedRanges;
     private final DeferredTask tickTask;
     private final WriteBudgets writeBudgets;
+    private final List<ChangeSetListener> changeSetListeners = new ArrayList<>();
     private final Queue<ArcReplica> tickingReplicas = new ArrayDeque<>();
     private List<String> lostNodes = List.of();
     private boolean isLogLossAccepted;
@@ -75,7 +79,7 @@ public final class ReplicaRegistry {
         this.writeBudgets = new WriteBudgets(context, replicas.values());
         this.lifecycle = new ReplicaLifecycle(
                 context.log(), new LifecycleHost(), context.options().memory().retainedLogBytes());
-        this.retainedRanges = new RetainedRanges(context.nodeId(), context.store());
+        this.retainedRanges = new RetainedRanges(context.nodeId(), context.store(), this::listReplicaExtents);
         this.tickTask = new DeferredTask(context.scheduler(), TICK_NANOS, this::tick);
     }
 
@@ -128,6 +132,10 @@ public final class ReplicaRegistry {
         return lifecycle.listReplicas();
     }
 
+    public PublishedReplicas getPublished() {
+        return published;
+    }
+
     public RetainedRanges getRetainedRanges() {
         return retainedRanges;
     }
@@ -141,6 +149,11 @@ public final class ReplicaRegistry {
 
     public WriteBudgets getWriteBudgets() {
         return writeBudgets;
+    }
+
+    /** Returns the list to which listeners are added, before the node starts. */
+    public List<ChangeSetListener> getChangeSetListeners() {
+        return changeSetListeners;
     }
 
     public List<ArcReplica> getAll() {
@@ -166,6 +179,14 @@ public final class ReplicaRegistry {
     /** Returns whether a replica other than that of {@code arc} has documents in its extent. */
     public boolean isOccupiedByOther(Arc arc) {
         return isOccupiedBelowRevision(arc, Long.MAX_VALUE);
+    }
+
+    private List<Extent> listReplicaExtents() {
+        return replicas.values().stream()
+                .map(ArcReplica::findOccupiedArc)
+                .filter(Objects::nonNull)
+                .map(Arc::extent)
+                .toList();
     }
 
     private boolean isOccupiedBelowRevision(Arc arc, long revision) {
@@ -211,7 +232,7 @@ public final class ReplicaRegistry {
             }
         }
         if (delta.cluster() != null) {
-            // A finalization lets the leaders start to log outcomes.
+            // The leaders act on an override or a finalization.
             getAll().forEach(ArcReplica::markDirty);
         }
         deleteUnplacedReplicas();
@@ -356,7 +377,14 @@ public final class ReplicaRegistry {
                     parentMachine.getKeyspace().cacheId());
             ArcStateMachine machine = new ArcStateMachine(context, childArc, keyspace);
             machine.getResults().inheritFrom(parentMachine.getResults());
-            machine.getOutcomes().inheritTransientOutcomes(parentMachine.getOutcomes());
+            machine.getResults()
+                    .getValues()
+                    .inheritFrom(
+                            parentMachine.getResults().getValues(),
+                            childArc.arc().extent());
+
+            machine.getTransactionRows()
+                    .takeRows(parentMachine.getTransactionRows(), childArc.arc().extent());
             machine.loadSeals(parentMachine.getSeals().restrictTo(childArc.arc().extent()));
             machine.register(estimate);
             SplitOrigin origin = new SplitOrigin(parent.getArcId(), getPosition(childArc));
@@ -399,7 +427,7 @@ public final class ReplicaRegistry {
 
     private void deleteUnplacedReplicas() {
         for (ArcReplica replica : getAll()) {
-            if (isUnplaced(replica) && replica.isAppliedOrSuspended() && environment.prepareDiscard(replica, null)) {
+            if (isUnplaced(replica) && replica.isAppliedOrSuspended()) {
                 context.counters().increment(Counter.REPLICAS_DELETED);
                 deleteReplica(replica);
             }
@@ -415,7 +443,8 @@ public final class ReplicaRegistry {
         }
     }
 
-    private void deleteReplica(ArcReplica replica) {
+    /** The documents stay as a retained range, until a snapshot replaces them or the arc moves away. */
+    public void deleteReplica(ArcReplica replica) {
         replicas.remove(replica.getArcId());
         replica.close();
         lifecycle.destroyReplica(replica.getArcId());

@@ -5,7 +5,9 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.ResultAdmission;
+import io.arcstore.node.state.ResultValues;
 import io.arcstore.node.state.Seals;
+import io.arcstore.node.state.TransactionRows;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.protocol.wire.Codec;
@@ -24,6 +26,7 @@ final class StateMachineLoader {
     private final Map<Long, ArcStateMachine> machines = new LinkedHashMap<>();
     private final ResultAdmission resultAdmission = new ResultAdmission(List.of());
     private @Nullable ArcStateMachine loadingMachine;
+    private long valueBytes;
 
     private StateMachineLoader(NodeContext context) {
         this.context = context;
@@ -33,6 +36,7 @@ final class StateMachineLoader {
     static Map<Long, ArcStateMachine> loadMachines(NodeContext context, StoredMetadata metadata) {
         StateMachineLoader loader = new StateMachineLoader(context);
         metadata.getValues(MetadataKind.ARC_STATE).forEach(loader::loadState);
+        metadata.getValues(MetadataKind.TRANSACTION_ROW).forEach(loader::loadTransactionRow);
         metadata.scanWriteResults(loader::loadResults);
         loader.finishResults();
         for (byte[] value : metadata.getValues(MetadataKind.FROZEN_REPLICA)) {
@@ -54,6 +58,20 @@ final class StateMachineLoader {
         machines.put(state.arc().id(), machine);
     }
 
+    private void loadTransactionRow(byte[] value) {
+        TransactionRows.StoredRow stored = TransactionRows.StoredRow.decode(value);
+        ArcStateMachine machine = machines.get(stored.arcId());
+        if (machine == null) {
+            context.store()
+                    .add(
+                            new StoreOperation.DeleteMetadata(MetadataKind.TRANSACTION_ROW.createKey(
+                                    stored.arcId(), stored.row().id())),
+                            0);
+        } else {
+            machine.getTransactionRows().loadRow(stored.row(), /* isStored= */ true);
+        }
+    }
+
     private void loadResults(byte[] key, byte[] chunk) {
         ArcStateMachine machine = machines.get(MetadataKind.getArcId(key));
         if (machine == null) {
@@ -70,6 +88,9 @@ final class StateMachineLoader {
 
     private void finishResults() {
         if (loadingMachine != null) {
+            ResultValues values = loadingMachine.getResults().getValues();
+            values.trimValues(context.options().memory().getResultValueBytes() - valueBytes);
+            valueBytes += values.getHeapBytes();
             resultAdmission.admitTable(
                     loadingMachine.getResults(),
                     loadingMachine.getState(),

@@ -3,7 +3,6 @@ package io.arcstore.node.replica;
 import io.arcstore.node.core.ByteSemaphore;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.raft.RaftLog;
 import java.util.Collection;
@@ -21,19 +20,29 @@ public final class WriteBudgets {
     /** Two uncommitted entries could each keep the other from a majority, so they exclude further entries only this long. */
     private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Entries that are committed without this node leave a part of the limit to those for which writes wait. */
+    private static final double CATCH_UP_SHARE = 0.5;
+
     private final NodeContext context;
+    private final ApplyScheduler applyScheduler;
     private final Collection<ArcReplica> replicas;
     private final ByteSemaphore runs;
     private final ByteSemaphore largeWrites;
     private long lastAdmissionNanos;
+    private long evaluatedBytes;
 
     /** {@code replicas} is a live view. */
     WriteBudgets(NodeContext context, Collection<ArcReplica> replicas) {
         this.context = context;
         this.replicas = replicas;
+        this.applyScheduler = new ApplyScheduler(context.store(), context.scheduler());
         this.runs = new ByteSemaphore(context.options().memory().getApplyRunBytes());
         this.largeWrites = new ByteSemaphore(context.options().memory().getLargeWriteBytes());
         this.lastAdmissionNanos = context.getNanos();
+    }
+
+    ApplyScheduler getApplyScheduler() {
+        return applyScheduler;
     }
 
     /** Returns the budget for validating, decoding and evaluating large writes. */
@@ -41,19 +50,39 @@ public final class WriteBudgets {
         return largeWrites;
     }
 
-    /** Returns the budget for decoded runs of small entries that wait for their documents. */
-    ByteSemaphore getRuns() {
+    /** Returns the budget for the documents that small writes wait for, and for decoded runs of small entries. */
+    public ByteSemaphore getRuns() {
         return runs;
     }
 
     /** Returns whether the leader {@code replica} may propose {@code write} now. The limit of requests bounds the small ones. */
     public boolean admitWrite(ArcReplica replica, Request.Write write) {
-        long byteCount = Mutation.countBytes(write.mutations());
-        return byteCount <= GUARANTEED_ARC_BYTES || (hasRoomBesideTransactions() && admitEntries(replica, byteCount));
+        return admitWrite(replica, write.countBytes());
+    }
+
+    /** The same for a part of a transaction, whose statements have {@code byteCount} bytes. */
+    public boolean admitWrite(ArcReplica replica, long byteCount) {
+        return byteCount <= GUARANTEED_ARC_BYTES
+                || (hasRoomBesideTransactions() && admitEntries(replica, byteCount, /* isCatchUp= */ false));
+    }
+
+    /** Counts the heap by which the evaluated, unapplied writes of a leader exceed their requests. */
+    public void addEvaluatedBytes(long byteCount) {
+        evaluatedBytes += byteCount;
+    }
+
+    /** Returns whether a leader that holds {@code arcBytes} of {@link #addEvaluatedBytes} may evaluate a write that reads documents. */
+    public boolean admitEvaluation(long arcBytes) {
+        return arcBytes < GUARANTEED_ARC_BYTES || admitLargeEvaluation();
+    }
+
+    /** No arc is guaranteed an evaluation on a worker thread, whose results can have 20 MiB. */
+    public boolean admitLargeEvaluation() {
+        return evaluatedBytes < context.options().memory().getOpenTransactionBytes();
     }
 
     /** Returns whether the log of {@code replica} may grow by {@code byteCount} bytes now. */
-    boolean admitEntries(ArcReplica replica, long byteCount) {
+    boolean admitEntries(ArcReplica replica, long byteCount, boolean isCatchUp) {
         if (byteCount + countUnappliedBytes(replica, true) <= GUARANTEED_ARC_BYTES) {
             return true;
         }
@@ -62,7 +91,8 @@ public final class WriteBudgets {
         for (ArcReplica other : replicas) {
             nodeBytes += countUnappliedBytes(other, isCommitOverdue);
         }
-        boolean isAdmitted = nodeBytes < context.options().memory().getUnappliedLogBytes();
+        boolean isAdmitted = nodeBytes
+                < (isCatchUp ? CATCH_UP_SHARE : 1) * context.options().memory().getUnappliedLogBytes();
         if (isAdmitted) {
             lastAdmissionNanos = context.getNanos();
         }

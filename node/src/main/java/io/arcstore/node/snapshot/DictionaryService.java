@@ -3,23 +3,24 @@ package io.arcstore.node.snapshot;
 import io.arcstore.model.CompressionDictionary;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
-import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.store.BufferedStore;
-import io.arcstore.protocol.PeerMessage.DictionaryQuery;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Decides when the store trains a compression dictionary. A dictionary never leaves its node, so that the store can erase its text
+ * Decides when the store trains a compression dictionary. No other node stores it, so that the store can erase its text
  * in time. See journal/dictionary-erasure.md.
  */
 public final class DictionaryService {
     /** Less data is not worth a dictionary. */
     static final long MIN_STORED_BYTES = 8 << 20;
 
-    /** The writes between two trainings . */
+    /** The least writes between two trainings. */
     static final long MIN_WRITTEN_BYTES = 4 << 20;
+
+    /** A large store waits for writes of this fraction of its size. Fewer cannot change its sample by the gain that a dictionary needs. */
+    private static final int STORED_BYTES_PER_WRITTEN_BYTE = 64;
 
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -33,7 +34,6 @@ public final class DictionaryService {
     private static final int TRAINING_PAUSE_FACTOR = 5;
 
     private final BufferedStore store;
-    private final TopologyCache topology;
 
     private final Counters counters;
     private final LongSupplier clock;
@@ -41,23 +41,18 @@ public final class DictionaryService {
     private long nextCheckNanos;
     private long lastAttemptNanos;
     private long writtenBytesAtAttempt = -MIN_WRITTEN_BYTES;
+    private long requiredWrittenBytes = MIN_WRITTEN_BYTES;
     private long attemptCount;
     private boolean isTraining;
 
-    public DictionaryService(BufferedStore store, TopologyCache topology, Counters counters, LongSupplier clock) {
+    public DictionaryService(BufferedStore store, Counters counters, LongSupplier clock) {
 
         this.store = store;
-        this.topology = topology;
 
         this.counters = counters;
         this.clock = clock;
         nextCheckNanos = clock.getAsLong();
         lastAttemptNanos = nextCheckNanos;
-    }
-
-    /** Returns whether the cluster is finalized at a version that can read compressed values. */
-    private boolean isEnabled() {
-        return topology.find() != null && topology.isEnabled(new DictionaryQuery(0));
     }
 
     private void addDictionary(CompressionDictionary dictionary) {
@@ -73,14 +68,15 @@ public final class DictionaryService {
         }
         nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
 
-        boolean isDue = store.getPutBytes() - writtenBytesAtAttempt >= MIN_WRITTEN_BYTES
+        boolean isDue = store.getPutBytes() - writtenBytesAtAttempt >= requiredWrittenBytes
                 || (store.listDictionaries().isEmpty()
                         && attemptCount < MAX_IDLE_ATTEMPTS
                         && nowNanos - lastAttemptNanos >= IDLE_ATTEMPT_INTERVAL_NANOS);
-        if (!isDue || !isEnabled() || storedBytes.getAsLong() < MIN_STORED_BYTES) {
+        if (!isDue || storedBytes.getAsLong() < MIN_STORED_BYTES) {
             return;
         }
         writtenBytesAtAttempt = store.getPutBytes();
+        requiredWrittenBytes = Math.max(MIN_WRITTEN_BYTES, storedBytes.getAsLong() / STORED_BYTES_PER_WRITTEN_BYTE);
         lastAttemptNanos = nowNanos;
         attemptCount++;
         startTraining(nowNanos);

@@ -1,11 +1,14 @@
 package io.arcstore.node.snapshot;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * The rate at which a node pulls snapshots, in bytes as they are sent. It rises in equal steps to the limit of the cluster, and halves in each window
+ * The rate at which a node pulls snapshots, in logical bytes: before compression, and with those that it compares and reuses, since both sides read them.
+ * It rises in equal steps to the limit of the cluster, and halves in each window
  * with slow reads on this node or a source. It has a floor, so that an overloaded cluster can still grow and rebuild.
+ * During a drain it ignores slow reads, because writes are refused until the backlog is zero.
  */
 final class MigrationThrottle {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -26,13 +29,15 @@ final class MigrationThrottle {
 
     private final LongSupplier clock;
     private final LongSupplier maxBytesPerSecond;
+    private final BooleanSupplier isDraining;
     private double share = MIN_SHARE;
     private long windowStartNanos;
     private boolean hasWindowSlowReads;
     private double availableBytes;
     private long lastRefillNanos;
 
-    MigrationThrottle(LongSupplier clock, LongSupplier maxBytesPerSecond) {
+    MigrationThrottle(LongSupplier clock, LongSupplier maxBytesPerSecond, BooleanSupplier isDraining) {
+        this.isDraining = isDraining;
         this.clock = clock;
         this.maxBytesPerSecond = maxBytesPerSecond;
         windowStartNanos = clock.getAsLong();
@@ -53,7 +58,7 @@ final class MigrationThrottle {
     void recordChunk(long byteCount, boolean areReadsSlow) {
         refillBytes();
         availableBytes -= byteCount;
-        hasWindowSlowReads |= areReadsSlow;
+        hasWindowSlowReads |= areReadsSlow && !isDraining.getAsBoolean();
         if (lastRefillNanos - windowStartNanos >= WINDOW_NANOS) {
             share = Math.clamp(hasWindowSlowReads ? share / 2 : share + STEP_SHARE, MIN_SHARE, 1);
             hasWindowSlowReads = false;

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** Tells whether over 1% of the recent reads of a node were slow. It times reads only while somebody is asking. */
+/** Tells whether over 1% of the recent reads of a node were slow. It times reads only while somebody is asking. It is thread-safe. */
 public final class ReadLatencyMonitor {
     /** A read is slow at this multiple of the median, which makes the threshold follow the network's round trip. */
     private static final int SLOW_READ_RATIO = 4;
@@ -26,8 +26,8 @@ public final class ReadLatencyMonitor {
     private static final long MEASUREMENT_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final LongSupplier clock;
-    private boolean isMeasuring;
-    private long lastQueryNanos;
+    private volatile boolean isMeasuring;
+    private volatile long lastQueryNanos;
     private long lastSlowReadNanos;
     private double medianNanos = MIN_THRESHOLD_NANOS;
     private int score;
@@ -42,23 +42,25 @@ public final class ReadLatencyMonitor {
             return responder;
         }
         long startNanos = clock.getAsLong();
-        isMeasuring = startNanos - lastQueryNanos < MEASUREMENT_EXPIRY_NANOS;
+        if (startNanos - lastQueryNanos >= MEASUREMENT_EXPIRY_NANOS) {
+            isMeasuring = false;
+        }
         return response -> {
             recordLatency(clock.getAsLong() - startNanos);
             responder.accept(response);
         };
     }
 
-    boolean areReadsSlow() {
-        isMeasuring = true;
+    synchronized boolean areReadsSlow() {
         lastQueryNanos = clock.getAsLong();
+        isMeasuring = true;
         if (lastQueryNanos - lastSlowReadNanos > SCORE_EXPIRY_NANOS) {
             score = 0;
         }
         return score > SLOW_READ_SCORE;
     }
 
-    private void recordLatency(long latencyNanos) {
+    private synchronized void recordLatency(long latencyNanos) {
         if (latencyNanos
                 > Math.clamp((long) (SLOW_READ_RATIO * medianNanos), MIN_THRESHOLD_NANOS, MAX_THRESHOLD_NANOS)) {
             score = Math.min(MAX_SCORE, score + SLOW_READ_SCORE);

@@ -1,17 +1,17 @@
 package io.arcstore.node.snapshot;
 
-import io.arcstore.model.Arc;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Placement;
-import io.arcstore.model.Usage;
+import io.arcstore.model.StoredDocument;
+import io.arcstore.model.row.Row;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.lifecycle.PartialSnapshots;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
-import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.DeferredTask;
-import io.arcstore.protocol.wire.Codec;
 import io.arcstore.storage.api.DocumentImport;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
@@ -25,10 +25,12 @@ import org.jspecify.annotations.Nullable;
  * Replaces the state of a replica by a snapshot.
  *
  * <ol>
- *   <li>The documents collect in an import, which a crash discards. The old state stays, since the source may fail or be damaged.
- *   <li>The old state is deleted and a marker is stored. A replica without documents has done that at the first chunk.
- *   <li>A flush makes the marker durable. From here on a restart finds it, and deletes the documents of the arc. The log stays.
- *   <li>The import is committed. Then one batch stores the new state and deletes the marker.
+ *   <li>The documents and rows collect in an import, which a crash discards. The old state stays, since the source may fail or be damaged.
+ *   <li>One batch deletes the old state and documents, stores a marker, and prepares the import with the new state. A replica without
+ *       documents has stored the marker at the first chunk.
+ *   <li>A flush makes that durable. From here on the store completes the installation at a restart, so a crash leaves the old copy or the
+ *       new one. Release 0.3.1 finds only the marker, and deletes the documents of the arc. The log stays.
+ *   <li>The import is committed, which also stores the new state and deletes the marker.
  *   <li>A second flush makes that durable, and only then does the replica accept entries.
  * </ol>
  */
@@ -43,7 +45,25 @@ final class SnapshotInstaller {
     private final Set<Long> installingArcIds = new HashSet<>();
 
     /** A snapshot whose first chunk has arrived. {@code machine} is not yet stored or attached to {@code replica}. */
-    record Installation(ArcReplica replica, ArcStateMachine machine, DocumentImport documents, boolean keepsOldState) {}
+    record Installation(ArcReplica replica, ArcStateMachine machine, DocumentImport documents, boolean keepsOldState) {
+        /** Drops what lies outside the extent of {@code machine}, which can be narrower than that of the source. */
+        void appendChunk(ChunkContent content, Runnable onAppended) {
+            Interval interval = machine.getArc().extent().interval();
+            List<StoredDocument> enclosedDocuments = content.documents().stream()
+                    .filter(document -> interval.contains(document.position()))
+                    .toList();
+            List<Row> enclosedRows = content.rows().stream()
+                    .filter(row -> interval.contains(row.key().owner()))
+                    .toList();
+            Runnable appendDocuments = () -> documents.append(enclosedDocuments, !content.hasMore(), onAppended);
+            if (enclosedRows.isEmpty()) {
+                appendDocuments.run();
+            } else {
+                documents.appendRows(
+                        enclosedRows, () -> (documents.isOutOfSpace() ? onAppended : appendDocuments).run());
+            }
+        }
+    }
 
     SnapshotInstaller(NodeContext context, ReplicaRegistry replicas) {
         this.replicas = replicas;
@@ -104,9 +124,11 @@ final class SnapshotInstaller {
         List<Installation> group = new ArrayList<>();
         for (Installation installation : completed) {
             if (!installation.keepsOldState()) {
+                prepareImport(installation);
                 group.add(installation);
             } else if (canInstall(installation.replica(), installation.machine())) {
                 reserveExtent(installation.replica(), installation.machine());
+                prepareImport(installation);
                 group.add(installation);
             } else {
                 installingArcIds.remove(installation.replica().getArcId());
@@ -138,22 +160,23 @@ final class SnapshotInstaller {
     }
 
     private boolean canInstall(ArcReplica replica, ArcStateMachine machine) {
-        return replica.needsSnapshot(machine.getState())
-                && !replicas.isOccupiedByOther(machine.getArc())
-                && replicas.getEnvironment()
-                        .prepareDiscard(replica, machine.getArc().extent());
+        return replica.needsSnapshot(machine.getState()) && !replicas.isOccupiedByOther(machine.getArc());
     }
 
     private void reserveExtent(ArcReplica replica, ArcStateMachine machine) {
-        Arc arc = machine.getArc();
         replica.beginSnapshot(machine.getState());
-        context.store()
-                .putMetadata(
-                        MetadataKind.PARTIAL_SNAPSHOT.createKey(arc.id(), 0),
-                        Codec.of(Arc.class).encode(arc));
-        StoreOperation tracking = new StoreOperation.TrackUsage(
-                arc.id(), arc.extent().getKeyPrefix(), arc.extent().interval(), Usage.ZERO);
-        context.store().add(tracking, 0);
+        PartialSnapshots.storeMarker(context.store(), machine.getArc());
+    }
+
+    private void prepareImport(Installation installation) {
+        if (installation.replica().isClosed()) {
+            return;
+        }
+        ArcStateMachine machine = installation.machine();
+        installation.replica().setInstallingMachine(machine);
+        List<StoreOperation.MetadataChange> completion = new ArrayList<>(machine.prepareStore());
+        completion.add(PartialSnapshots.createMarkerDeletion(machine.getArc()));
+        context.store().add(new StoreOperation.PrepareImport(installation.documents(), completion), 0);
     }
 
     private void commitInstallation(Installation installation, List<Runnable> lastSteps) {
@@ -164,10 +187,6 @@ final class SnapshotInstaller {
             return;
         }
         installation.documents().commit();
-        if (installation.machine().getDamage().isFrozen()) {
-            installation.machine().storeFrozen(true);
-        }
-        replica.storeSnapshotState(installation.machine());
         lastSteps.add(() -> {
             if (!replica.isClosed()) {
                 context.counters().increment(Counter.SNAPSHOTS_INSTALLED);

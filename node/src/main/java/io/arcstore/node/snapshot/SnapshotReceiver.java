@@ -1,8 +1,7 @@
 package io.arcstore.node.snapshot;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.Interval;
-import io.arcstore.model.Position;
+import io.arcstore.model.Feature;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
 import io.arcstore.node.core.Counter;
@@ -18,11 +17,15 @@ import io.arcstore.node.state.ResultAdmission;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
+import io.arcstore.protocol.SnapshotCursor;
+import io.arcstore.raft.LogPosition;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,12 @@ public final class SnapshotReceiver {
      * in flight, it covers at least two round trips.
      */
     private static final long MIN_CHUNK_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    /** A chunk that is compared covers at least this much, so that its fixed fields are a small share of its content. */
+    private static final int MIN_COMPARED_BYTES = 64 << 10;
+
+    /** The local items of a chunk fill this share of its limit, which leaves room for those that only the source has. */
+    private static final double BASE_SHARE = 0.75;
 
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -63,6 +72,9 @@ public final class SnapshotReceiver {
     /** The write results of the snapshots that are being received or installed. */
     private final Map<Long, DeduplicationTable> pendingResultsByArcId = new LinkedHashMap<>();
 
+    /** @param receivedBytes the logical size of those documents and rows of {@code content} that were sent */
+    private record DecodedChunk(ChunkContent content, long receivedBytes) {}
+
     private static final class Transfer {
         final long id;
         final ArcReplica replica;
@@ -71,8 +83,13 @@ public final class SnapshotReceiver {
         @Nullable
         Installation installation;
 
-        @Nullable
-        Position after;
+        /** Null if the cluster has not enabled deltas. */
+        final @Nullable LocalCopy localCopy;
+
+        SnapshotCursor cursor = SnapshotCursor.START;
+
+        /** That of the current request. */
+        DeltaBase base = DeltaBase.EMPTY;
 
         boolean isAwaitingChunk;
         boolean isUrgent;
@@ -84,10 +101,24 @@ public final class SnapshotReceiver {
         long minRoundTripNanos;
         int retryCount;
 
-        Transfer(long id, ArcReplica replica, String sourceId) {
+        Transfer(long id, ArcReplica replica, String sourceId, @Nullable LocalCopy localCopy) {
+            this.localCopy = localCopy;
             this.id = id;
             this.replica = replica;
             this.sourceId = sourceId;
+        }
+
+        SnapshotRequest createRequest(int maxBytes) {
+            LogPosition target = replica.getRaft().getSnapshotTarget();
+            return new SnapshotRequest(
+                    replica.getArcId(),
+                    id,
+                    target.index(),
+                    target.term(),
+                    maxBytes,
+                    cursor.after(),
+                    cursor.rowKey(),
+                    localCopy == null ? null : base.message());
         }
     }
 
@@ -97,7 +128,9 @@ public final class SnapshotReceiver {
         this.replicas = replicas;
         this.readLatency = readLatency;
         this.throttle = new MigrationThrottle(
-                context::getNanos, () -> context.topology().get().getSettings().migrationBytesPerSecond());
+                context::getNanos,
+                () -> context.topology().get().getSettings().migrationBytesPerSecond(),
+                () -> context.topology().get().getCluster().isDraining());
         this.installer = new SnapshotInstaller(context, replicas);
         this.spacePolicy = new SnapshotSpacePolicy(context, replicas);
         this.startTask = new DeferredTask(context.scheduler(), 0, this::startQueuedTransfers);
@@ -120,15 +153,50 @@ public final class SnapshotReceiver {
         if (transfer == null
                 || transfer.id != chunk.transferId()
                 || !transfer.isAwaitingChunk
-                || !Objects.equals(transfer.after, chunk.after())) {
+                || !Objects.equals(transfer.cursor.after(), chunk.after())
+                || !Arrays.equals(
+                        transfer.cursor.rowKey(),
+                        chunk.rows() == null ? null : chunk.rows().requestedKey())) {
             return;
         }
+        transfer.isAwaitingChunk = false;
+        transfer.retryCount = 0;
+        long roundTripNanos = context.getNanos() - transfer.requestNanos;
+        transfer.minRoundTripNanos =
+                chunk.after() == null ? roundTripNanos : Math.min(transfer.minRoundTripNanos, roundTripNanos);
+        byte[] delta = chunk.delta();
+        if (delta == null) {
+            ChunkContent content = ChunkContent.ofPlainChunk(chunk);
+            long byteCount = content.sumLogicalBytes();
+            context.counters().add(Counter.MIGRATED_WIRE_BYTES_IN, chunk.header().length + byteCount);
+            acceptChunk(transfer, chunk, new DecodedChunk(content, byteCount));
+            return;
+        }
+        context.counters().add(Counter.MIGRATED_WIRE_BYTES_IN, (long) chunk.header().length + delta.length);
+        DeltaBase base = transfer.base;
+        context.store().computeOffLoop(() -> decodeDelta(delta, base), decoded -> {
+            // After a collision of fingerprints, the same range is requested whole.
+            transfer.base = DeltaBase.createEmpty(base.message().end());
+            decoded.ifPresentOrElse(valid -> acceptChunk(transfer, chunk, valid), () -> sendRequest(transfer));
+        });
+    }
+
+    private static Optional<DecodedChunk> decodeDelta(byte[] compressed, DeltaBase base) {
+        ChunkDelta delta = ChunkDelta.decompress(compressed);
+        return Optional.ofNullable(delta.applyTo(base)).map(content -> new DecodedChunk(content, delta.sumNewBytes()));
+    }
+
+    private void acceptChunk(Transfer transfer, SnapshotChunk chunk, DecodedChunk decoded) {
         if (transfer.installation == null && !transfer.replica.isClosed()) {
             if (!admitGrowth(transfer, chunk)) {
                 declineTransfer(transfer);
                 return;
             }
-            transfer.installation = installer.beginInstallation(transfer.replica, decodeMachine(chunk));
+            ArcStateMachine machine = decodeMachine(chunk, decoded.content().results());
+            if (transfer.localCopy != null) {
+                transfer.localCopy.openFor(machine.getState());
+            }
+            transfer.installation = installer.beginInstallation(transfer.replica, machine);
         }
         Installation installation = transfer.installation;
         // A source that has restarted, or has seen the first request twice, may be reading another snapshot.
@@ -138,12 +206,7 @@ public final class SnapshotReceiver {
             abortTransfer(transfer);
             return;
         }
-        transfer.isAwaitingChunk = false;
-        transfer.retryCount = 0;
-        long roundTripNanos = context.getNanos() - transfer.requestNanos;
-        transfer.minRoundTripNanos =
-                chunk.after() == null ? roundTripNanos : Math.min(transfer.minRoundTripNanos, roundTripNanos);
-        storeChunk(transfer, installation, chunk);
+        storeChunk(transfer, installation, chunk, decoded);
     }
 
     /** Postpones the timeouts of the requests to {@code sourceId}, because a repeated chunk would delay all later ones. */
@@ -174,8 +237,9 @@ public final class SnapshotReceiver {
     }
 
     /** The leader of the arc has admitted its results within its own budget, which says nothing about this node. */
-    private ArcStateMachine decodeMachine(SnapshotChunk firstChunk) {
+    private ArcStateMachine decodeMachine(SnapshotChunk firstChunk, byte[] results) {
         ArcStateMachine machine = SnapshotHeader.decodeMachine(context, firstChunk.header());
+        machine.getResults().load(results, false);
         List<DeduplicationTable> tables =
                 new ArrayList<>(replicas.getResultMemory().tables());
         tables.addAll(pendingResultsByArcId.values());
@@ -209,7 +273,11 @@ public final class SnapshotReceiver {
                 ArcReplica replica = replicas.find(arcId);
                 if (replica != null
                         && spacePolicy.canRequest(replica, !transfers.isEmpty() || installer.isInstallingAny())) {
-                    Transfer transfer = new Transfer(context.random().nextLong(), replica, sourceId);
+                    long id = context.random().nextLong();
+                    LocalCopy localCopy = context.topology().isEnabled(Feature.SNAPSHOT_DELTAS)
+                            ? new LocalCopy(context.store(), replicas, replica, id)
+                            : null;
+                    Transfer transfer = new Transfer(id, replica, sourceId, localCopy);
                     transfers.put(arcId, transfer);
                     requestWhenAllowed(transfer);
                 }
@@ -231,8 +299,14 @@ public final class SnapshotReceiver {
         } else if (context.store().isOverCapacity(0.5)) {
             // Snapshots yield to the application of the logs, which stops only at the full limit.
             context.scheduler().schedule(STORE_POLL_NANOS, () -> requestWhenAllowed(transfer));
-        } else {
+        } else if (transfer.localCopy == null) {
             sendRequest(transfer);
+        } else {
+            int baseBytes = (int) Math.ceil(BASE_SHARE * computeChunkBytes(transfer, MIN_COMPARED_BYTES));
+            transfer.localCopy.readBase(transfer.cursor, baseBytes, base -> {
+                transfer.base = base;
+                sendRequest(transfer);
+            });
         }
     }
 
@@ -240,22 +314,23 @@ public final class SnapshotReceiver {
         transfer.isAwaitingChunk = true;
         transfer.requestNanos = context.getNanos();
         transfer.transitNanos = 0;
-        double chunkSeconds = Math.max(MIN_CHUNK_NANOS, 2 * transfer.minRoundTripNanos) / 1e9;
-        int maxBytes = Math.clamp(
-                (long) (throttle.getBytesPerSecond() * chunkSeconds),
-                1,
-                context.options().snapshotChunkBytes());
-        SnapshotRequest request = transfer.replica.createSnapshotRequest(transfer.id, maxBytes, transfer.after);
-        context.outbox().send(transfer.sourceId, request);
+        int maxBytes = computeChunkBytes(transfer, transfer.base.items().isEmpty() ? 1 : MIN_COMPARED_BYTES);
+        context.outbox().send(transfer.sourceId, transfer.createRequest(maxBytes));
     }
 
-    private void storeChunk(Transfer transfer, Installation installation, SnapshotChunk chunk) {
+    private int computeChunkBytes(Transfer transfer, int minBytes) {
+        double chunkSeconds = Math.max(MIN_CHUNK_NANOS, 2 * transfer.minRoundTripNanos) / 1e9;
+        long byteCount = Math.max(minBytes, (long) (throttle.getBytesPerSecond() * chunkSeconds));
+        return (int) Math.min(byteCount, context.options().snapshotChunkBytes());
+    }
 
-        ChunkContent content = ChunkContent.of(chunk);
+    private void storeChunk(Transfer transfer, Installation installation, SnapshotChunk chunk, DecodedChunk decoded) {
+        ChunkContent content = decoded.content();
         List<StoredDocument> documents = content.documents();
         long byteCount = content.sumLogicalBytes();
-        transfer.replica.addReceivedUsage(new Usage(documents.size(), byteCount));
-        context.counters().add(Counter.MIGRATED_BYTES_IN, byteCount);
+        transfer.replica.addReceivedUsage(new Usage(documents.size(), content.sumDocumentBytes()));
+        context.counters().add(Counter.MIGRATED_BYTES_IN, decoded.receivedBytes());
+        context.counters().add(Counter.MIGRATED_BYTES_REUSED, byteCount - decoded.receivedBytes());
         if (transfer.replica.getIntegrity() != Integrity.INTACT) {
             context.counters().add(Counter.REPAIRED_DOCUMENTS, documents.size());
         }
@@ -264,19 +339,14 @@ public final class SnapshotReceiver {
                 byteCount,
                 (readLatency.areReadsSlow() || chunk.areReadsSlow())
                         && transfers.values().stream().noneMatch(open -> open.isUrgent));
-        // The installer can narrow the extent of a snapshot.
-        Interval interval = installation.machine().getArc().extent().interval();
-        List<StoredDocument> enclosed = documents.stream()
-                .filter(document -> interval.contains(document.position()))
-                .toList();
-        installation.documents().append(enclosed, !chunk.content().hasMore(), () -> {
+        installation.appendChunk(content, () -> {
             if (installation.documents().isOutOfSpace()) {
                 declineTransfer(transfer);
-            } else if (chunk.content().hasMore()) {
-                transfer.after = documents.getLast().position();
+            } else if (content.next() != null) {
+                transfer.cursor = content.next();
                 requestWhenAllowed(transfer);
             } else {
-                transfers.remove(chunk.arcId());
+                removeTransfer(transfer);
                 installer.addCompleted(installation);
             }
             startTask.request();
@@ -286,8 +356,7 @@ public final class SnapshotReceiver {
     /** Ends a transfer for lack of space, at its source too. */
     private void declineTransfer(Transfer transfer) {
         spacePolicy.recordDecline(transfer.replica.getArcId());
-        context.outbox()
-                .send(transfer.sourceId, transfer.replica.createSnapshotRequest(transfer.id, 0, transfer.after));
+        context.outbox().send(transfer.sourceId, transfer.createRequest(0));
         abortTransfer(transfer);
     }
 
@@ -295,7 +364,14 @@ public final class SnapshotReceiver {
         if (transfer.installation != null) {
             installer.abortInstallation(transfer.installation);
         }
-        transfers.remove(transfer.replica.getArcId());
+        removeTransfer(transfer);
         startTask.request();
+    }
+
+    private void removeTransfer(Transfer transfer) {
+        transfers.remove(transfer.replica.getArcId());
+        if (transfer.localCopy != null) {
+            transfer.localCopy.close();
+        }
     }
 }

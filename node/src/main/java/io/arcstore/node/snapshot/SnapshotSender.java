@@ -1,7 +1,6 @@
 package io.arcstore.node.snapshot;
 
 import io.arcstore.model.Extent;
-import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.NodeContext;
@@ -12,7 +11,6 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.PeerMessage.SnapshotChunk;
 import io.arcstore.protocol.PeerMessage.SnapshotRequest;
-import io.arcstore.protocol.ScanResult;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreSnapshot;
@@ -21,7 +19,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Answers the requests for chunks. It keeps a store snapshot open for each transfer until that ends or goes quiet. */
+/** Answers the requests for chunks. It keeps a store snapshot open for each transfer until that ends or is idle. */
 public final class SnapshotSender {
     private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
     private static final int MAX_OPEN_TRANSFERS = 64;
@@ -45,21 +43,31 @@ public final class SnapshotSender {
         StoreSnapshot snapshot;
 
         byte[] header;
-        long lastRequestNanos;
-        long sentBytes;
 
-        Transfer(long id, ArcState state, StoreSnapshot snapshot, byte[] header) {
+        /** The encoded write results, if {@link #header} lacks them. */
+        byte[] results;
+
+        long lastRequestNanos;
+        long scannedBytes;
+
+        Transfer(long id, ArcState state, StoreSnapshot snapshot, byte[] header, byte[] results) {
             this.id = id;
             this.state = state;
             this.snapshot = snapshot;
             this.header = header;
+            this.results = results;
+        }
+
+        void releaseFirstChunk() {
+            header = new byte[0];
+            results = ChunkContent.NO_RESULTS;
         }
 
         void close() {
             if (snapshot != null) {
                 snapshot.close();
                 snapshot = null;
-                header = new byte[0];
+                releaseFirstChunk();
             }
         }
     }
@@ -95,11 +103,11 @@ public final class SnapshotSender {
             return;
         }
         if (transfer == null || transfer.id != request.transferId()) {
-            transfer = request.after() == null ? openTransfer(destination, request.transferId()) : null;
+            transfer = request.after() == null ? openTransfer(destination, request) : null;
         }
         if (transfer != null && transfer.snapshot != null) {
             if (request.after() != null) {
-                transfer.header = new byte[0];
+                transfer.releaseFirstChunk();
             } else if (transfer.header.length == 0) {
                 return; // The receiver already has the first chunk.
             }
@@ -118,7 +126,7 @@ public final class SnapshotSender {
         });
     }
 
-    private @Nullable Transfer openTransfer(Destination destination, long transferId) {
+    private @Nullable Transfer openTransfer(Destination destination, SnapshotRequest request) {
         Transfer previous = transfers.remove(destination);
         if (previous != null) {
             previous.close();
@@ -133,16 +141,20 @@ public final class SnapshotSender {
                         >= MAX_OPEN_TRANSFERS) {
             return null;
         }
-        byte[] header = SnapshotHeader.encodeMachine(machine);
+        boolean usesDeltas = request.base() != null;
+        byte[] header =
+                usesDeltas ? SnapshotHeader.encodeWithoutResults(machine) : SnapshotHeader.encodeMachine(machine);
+        byte[] results = usesDeltas ? machine.getResults().encode() : ChunkContent.NO_RESULTS;
         long heldBytes = transfers.values().stream()
-                .mapToLong(open -> open.header.length)
+                .mapToLong(open -> open.header.length + open.results.length)
                 .sum();
         if (heldBytes > 0
-                && heldBytes + header.length > context.options().memory().bufferBytes()) {
+                && heldBytes + header.length + results.length
+                        > context.options().memory().bufferBytes()) {
             return null;
         }
-        Transfer transfer =
-                new Transfer(transferId, machine.getState(), context.store().openSnapshot(), header);
+        Transfer transfer = new Transfer(
+                request.transferId(), machine.getState(), context.store().openSnapshot(), header, results);
         transfers.put(destination, transfer);
         return transfer;
     }
@@ -156,47 +168,49 @@ public final class SnapshotSender {
         RaftLog log = replica.getRaft().getLog();
         double tailBytes = (double)
                 log.getByteCount(Math.min(transfer.state.appliedIndex(), log.getLastIndex()), log.getLastIndex());
-        double progress = (double) transfer.sentBytes
+        double progress = (double) transfer.scannedBytes
                 / (double)
                         Math.max(1, context.store().getUsage(replica.getArcId()).byteCount());
+        // The usage omits the hidden rows, which follow the documents and can be far larger. How many remain is
+        // unknown.
         return tailBytes
-                > progress * MAX_RETAINED_LOG_SHARE * context.options().memory().retainedLogBytes();
+                > Math.min(progress, 1)
+                        * MAX_RETAINED_LOG_SHARE
+                        * context.options().memory().retainedLogBytes();
     }
 
     private void sendChunk(String peerId, SnapshotRequest request, Transfer transfer, StoreSnapshot snapshot) {
         Extent extent = transfer.state.arc().extent();
         Position after = request.after();
-        Interval remaining = after == null
-                ? extent.interval()
-                : new Interval(after.getSuccessor(), extent.interval().end());
         byte[] header = after == null ? transfer.header : new byte[0];
+        byte[] results = after == null ? transfer.results : ChunkContent.NO_RESULTS;
         int chunkBytes = Math.clamp(request.maxBytes(), 1, context.options().snapshotChunkBytes());
 
         snapshot.read(
                 DamagedDataException.catchIn(
-                        view -> ChunkContent.readChunk(view, extent.getKeyPrefix(), remaining, chunkBytes)),
+                        view -> ChunkPayload.readPayload(view, extent, request, results, chunkBytes)),
                 scanned -> {
                     if (scanned.isEmpty()) {
                         transfer.close();
                         return;
                     }
-                    ChunkContent content = scanned.get();
-                    long byteCount = content.sumLogicalBytes();
-                    context.counters().add(Counter.MIGRATED_BYTES_OUT, byteCount);
-                    transfer.sentBytes += byteCount;
+                    ChunkPayload payload = scanned.get();
+                    context.counters().add(Counter.MIGRATED_BYTES_OUT, payload.sentBytes());
+                    transfer.scannedBytes += payload.scannedBytes();
                     SnapshotChunk chunk = new SnapshotChunk(
                             request.arcId(),
                             transfer.id,
                             transfer.state.appliedIndex(),
                             after,
                             header,
-                            new ScanResult(content.documents(), content.hasMore()),
+                            payload.documents(),
                             readLatency.areReadsSlow(),
                             isUrgent(transfer),
                             context.store().getUsage(request.arcId()).byteCount(),
-                            null);
+                            payload.rows(),
+                            payload.delta());
                     context.outbox().sendLarge(peerId, chunk);
-                    if (!content.hasMore()) {
+                    if (!payload.documents().hasMore()) {
                         transfer.close();
                     }
                 });

@@ -6,6 +6,8 @@ import java.util.List;
 
 /** What one replica knows about the damage to its documents. It is not replicated; the store has the marks. */
 public final class ArcDamage {
+    private Runnable listener = () -> {};
+    private boolean wasIntact = true;
     private boolean hasMarks;
     private boolean hasRefusedWrite;
     private boolean isNextEntryUnreadable;
@@ -13,6 +15,11 @@ public final class ArcDamage {
     private boolean isRebuilding;
     private boolean isUnrepairable;
     private List<Interval> unsavedIntervals = List.of();
+
+    /** {@code newListener} runs whenever the replica ceases to be intact, or becomes intact again. */
+    public void setListener(Runnable newListener) {
+        listener = newListener;
+    }
 
     public Integrity getIntegrity() {
         if (!hasMarks && !isSuspended()) {
@@ -68,16 +75,19 @@ public final class ArcDamage {
         hasMarks = isMarked;
         hasRefusedWrite &= isMarked;
         isUnrepairable &= isConfirmed();
+        reportChange();
         return isNew;
     }
 
     public void setNextEntryUnreadable(boolean isUnreadable) {
         isNextEntryUnreadable = isUnreadable;
+        reportChange();
     }
 
     /** A frozen replica applies nothing until a snapshot replaces it, or its own salvage ends. */
     public void setFrozen(boolean shouldBeFrozen) {
         isFrozen = shouldBeFrozen;
+        reportChange();
     }
 
     /** Returns whether a snapshot is arriving, whose index the replica must not pass. */
@@ -87,6 +97,7 @@ public final class ArcDamage {
 
     public void setRebuilding(boolean isSnapshotArriving) {
         isRebuilding = isSnapshotArriving;
+        reportChange();
     }
 
     public void setUnrepairable(boolean hasNoIntactOwner) {
@@ -96,5 +107,12 @@ public final class ArcDamage {
     /** Returns whether an entry with {@code mutations} might not be applicable now. */
     public boolean preventsApplying(List<Mutation> mutations) {
         return isSuspended() || (hasMarks && mutations.stream().anyMatch(WorkingSet::readsDocument));
+    }
+
+    private void reportChange() {
+        if (wasIntact != (getIntegrity() == Integrity.INTACT)) {
+            wasIntact = !wasIntact;
+            listener.run();
+        }
     }
 }

@@ -3,9 +3,14 @@ package io.arcstore.node.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Feature;
 import io.arcstore.model.History;
+import io.arcstore.model.Since;
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
+import io.arcstore.node.change.CaptureState;
+import io.arcstore.node.change.ExpiryState;
+import io.arcstore.node.change.IndexState;
+import io.arcstore.protocol.ArcLineage;
 import io.arcstore.raft.Membership;
 import io.arcstore.raft.RaftLog;
 import java.util.List;
@@ -23,10 +28,23 @@ public record ArcState(
         long evictedKeyIndex,
         List<Arc> lastSplitChildren,
         Transactions transactions,
-        @OptionalField(1) @Since(5) OutcomeTracker.@Nullable State outcomes,
-        @OptionalField(7) @Since(6) List<Long> keyTickIndexes,
-        @OptionalField(13) @Since(6) long pendingVersionGap,
-        @OptionalField(21) @Since(6) long overrideId) {
+        @OptionalField(31) @Since(Feature.CHANGE_SETS) boolean usesChangeSets,
+        @OptionalField(32) @Since(Feature.CHANGE_SETS) long lastTimeMicros,
+
+        @OptionalField(35) @Since(Feature.CHANGE_SETS) @Nullable
+        KeyRowClock keyRowClock,
+
+        @OptionalField(37) @Since(Feature.CHANGE_SETS) long visibilityStepCount,
+        @OptionalField(40) @Since(Feature.FEEDS) @Nullable CaptureState capture,
+        @OptionalField(50) @Since(Feature.INDEXES) @Nullable IndexState indexes,
+        @OptionalField(60) @Since(Feature.EXPIRY) @Nullable ExpiryState expiry,
+        @OptionalField(1) OutcomeTracker.@Nullable State outcomes,
+        @OptionalField(7) List<Long> keyTickIndexes,
+        @OptionalField(13) long pendingVersionGap,
+        @OptionalField(21) long overrideId,
+
+        @OptionalField(25) @Since(Feature.ARC_POSITIONS) @Nullable
+        ArcLineage lineage) {
     /** Versions below twice this take 6 bytes in a compressed value. */
     private static final long MIN_INITIAL_VERSION = 1L << 41;
 
@@ -38,15 +56,17 @@ public record ArcState(
 
     /** Returns the state of an arc that is created with the cluster. */
     public static ArcState createInitial(Arc arc, String clusterId) {
-        return createWithoutEntries(arc, 1, arc.id() == Arc.CONTROLLER_ID ? 1 : getInitialVersion(clusterId));
+        return createWithoutEntries(
+                arc, 1, arc.id() == Arc.CONTROLLER_ID ? 1 : getInitialVersion(clusterId), /* expiry= */ null);
     }
 
     /** Returns the state of an arc that is created again, because no owner has one. */
-    public static ArcState createAfterLoss(Arc arc, long lastVersion) {
-        return createWithoutEntries(arc, RaftLog.RECREATED_TERM, lastVersion);
+    public static ArcState createAfterLoss(Arc arc, long lastVersion, boolean mayHaveExpiryTimes) {
+        return createWithoutEntries(
+                arc, RaftLog.RECREATED_TERM, lastVersion, mayHaveExpiryTimes ? ExpiryState.UNKNOWN : null);
     }
 
-    private static ArcState createWithoutEntries(Arc arc, long term, long lastVersion) {
+    private static ArcState createWithoutEntries(Arc arc, long term, long lastVersion, @Nullable ExpiryState expiry) {
         return new ArcState(
                 arc,
                 Membership.createInitial(arc.moveEpoch(), arc.owners()),
@@ -57,10 +77,26 @@ public record ArcState(
                 0,
                 List.of(),
                 Transactions.NONE,
+                /* usesChangeSets= */ false,
+                0,
+                null,
+                0,
+                /* capture= */ null,
+                /* indexes= */ null,
+                expiry,
                 arc.id() == Arc.CONTROLLER_ID ? null : OutcomeTracker.State.INITIAL,
                 List.of(),
                 0,
-                History.NO_RECOVERY);
+                History.NO_RECOVERY,
+                null);
+    }
+
+    public CaptureState getCapture() {
+        return capture == null ? CaptureState.INITIAL : capture;
+    }
+
+    public KeyRowClock getKeyRowClock() {
+        return keyRowClock == null ? KeyRowClock.INITIAL : keyRowClock;
     }
 
     /** Returns the first states of the child arcs if the last applied entry has split the arc, or else none. */
@@ -77,10 +113,18 @@ public record ArcState(
                         evictedKeyIndex,
                         List.of(),
                         transactions,
+                        usesChangeSets,
+                        lastTimeMicros,
+                        keyRowClock,
+                        visibilityStepCount,
+                        capture,
+                        indexes,
+                        expiry,
                         outcomes == null ? null : outcomes.createChildState(inheritsOutcomes),
                         keyTickIndexes,
                         pendingVersionGap,
-                        overrideId))
+                        overrideId,
+                        lineage))
                 .toList();
     }
 }

@@ -7,8 +7,15 @@ import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Split;
-import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
+import io.arcstore.model.row.KeyFamily;
+import io.arcstore.model.row.Row;
+import io.arcstore.node.change.ArcIndexes;
+import io.arcstore.node.change.CaptureState;
+import io.arcstore.node.change.Change;
+import io.arcstore.node.change.ChangeRows;
+import io.arcstore.node.change.ChangeSet;
+import io.arcstore.node.change.ChangeWriter;
 import io.arcstore.node.core.Counter;
 import io.arcstore.node.core.Counters;
 import io.arcstore.node.core.NodeContext;
@@ -19,26 +26,22 @@ import io.arcstore.node.state.Command.ForgetTransaction;
 import io.arcstore.node.state.Command.PrepareTransaction;
 import io.arcstore.node.state.Command.SetFence;
 import io.arcstore.node.state.Command.SplitArc;
-import io.arcstore.node.state.MutationEvaluator.Evaluation;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.Keyspace;
-import io.arcstore.node.store.MetadataKind;
-import io.arcstore.protocol.Mutation;
-import io.arcstore.protocol.PrepareResult;
+import io.arcstore.protocol.ArcLineage;
 import io.arcstore.protocol.Request;
-import io.arcstore.protocol.RequestId;
-import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.Membership;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies committed entries to one arc. Every decision that a promise depends on is taken here, in log order: whether a
- * write is a retry, whether the arc still holds its positions, its epoch, the fence, and its conditions. Checks that a
- * leader makes before it proposes only save work.
+ * Applies committed entries to one arc. A {@link ChangeSet} is applied as it is, because its leader has decided everything.
+ *
+ * <p>Until the arc {@link #usesChangeSets}, its log has requests, which {@link RequestRules} and {@link TransactionRules} decide.
  */
 public final class ArcStateMachine {
     private final BufferedStore store;
@@ -48,7 +51,11 @@ public final class ArcStateMachine {
 
     private final WriteSample writeSample = new WriteSample();
     private final TransactionRules transactionRules;
+    private final RequestRules requestRules;
+    private final ArcMetadataWriter metadataWriter;
     private final OutcomeTracker outcomes;
+    private final ArcExpiry expiry;
+    private final TransactionRows transactionRows = new TransactionRows();
     private Keyspace keyspace;
     private Arc arc;
     private Membership membership;
@@ -61,12 +68,21 @@ public final class ArcStateMachine {
     private long pendingVersionGap;
 
     private long overrideId;
+    private ArcLineage lineage;
+    private boolean usesChangeSets;
+    private long lastTimeMicros;
+    private KeyRowClock keyRowClock;
+
+    /** Counts the applied entries that have stored a secondary intent with changes, or a commit row that lists a secondary. */
+    private long visibilityStepCount;
+
+    private CaptureState capture;
+    private final ArcIndexes indexes;
     /** Counts the applied changes of the descriptor and the membership, after which a read must be confirmed again. */
     private long changeCount;
 
     private @Nullable Extent releasedExtent;
-    private boolean isStoreScheduled;
-    private boolean isDeleted;
+    private @Nullable ChangeHistory changeHistory;
 
     /** Opens the state machine of documents that are in the store. The caller then loads {@link #getResults}. */
     public ArcStateMachine(NodeContext context, ArcState state, Keyspace keyspace) {
@@ -87,8 +103,18 @@ public final class ArcStateMachine {
         this.lastVersion = state.lastVersion();
         this.pendingVersionGap = state.pendingVersionGap();
         this.overrideId = state.overrideId();
+        this.lineage = state.lineage() == null ? ArcLineage.EMPTY : state.lineage();
+        this.usesChangeSets = state.usesChangeSets();
+        this.lastTimeMicros = state.lastTimeMicros();
+        this.keyRowClock = state.getKeyRowClock();
+        this.visibilityStepCount = state.visibilityStepCount();
+        this.capture = state.getCapture();
+        this.indexes = new ArcIndexes(state.indexes());
+        this.expiry = new ArcExpiry(state.expiry());
         this.outcomes = new OutcomeTracker(arc.id(), state.outcomes());
-        this.transactionRules = new TransactionRules(this, state.transactions());
+        this.requestRules = new RequestRules(this, store, counters);
+        this.transactionRules = new TransactionRules(this, requestRules, state.transactions());
+        this.metadataWriter = new ArcMetadataWriter(this, store);
     }
 
     public ArcState getState() {
@@ -102,14 +128,26 @@ public final class ArcStateMachine {
                 results.getEvictedKeyIndex(),
                 lastSplitChildren,
                 getTransactions(),
+                usesChangeSets,
+                lastTimeMicros,
+                keyRowClock.equals(KeyRowClock.INITIAL) ? null : keyRowClock,
+                visibilityStepCount,
+                capture.equals(CaptureState.INITIAL) ? null : capture,
+                indexes.findStoredState(),
+                expiry.findState(),
                 outcomes.getState(),
                 results.getKeyClock().getTickIndexes(),
                 pendingVersionGap,
-                overrideId);
+                overrideId,
+                lineage.equals(ArcLineage.EMPTY) ? null : lineage);
     }
 
     public Arc getArc() {
         return arc;
+    }
+
+    public List<Arc> getLastSplitChildren() {
+        return lastSplitChildren;
     }
 
     public Membership getMembership() {
@@ -133,12 +171,44 @@ public final class ArcStateMachine {
         return results;
     }
 
+    public KeyRowClock getKeyRowClock() {
+        return keyRowClock;
+    }
+
+    public CaptureState getCapture() {
+        return capture;
+    }
+
+    public ArcIndexes getIndexes() {
+        return indexes;
+    }
+
+    public ArcExpiry getExpiry() {
+        return expiry;
+    }
+
+    public RequestRules getRequestRules() {
+        return requestRules;
+    }
+
     public OutcomeTracker getOutcomes() {
         return outcomes;
     }
 
     public Transactions getTransactions() {
         return transactionRules.getTransactions();
+    }
+
+    public TransactionRows getTransactionRows() {
+        return transactionRows;
+    }
+
+    public @Nullable ChangeHistory findChangeHistory() {
+        return changeHistory;
+    }
+
+    public void setChangeHistory(@Nullable ChangeHistory changeHistory) {
+        this.changeHistory = changeHistory;
     }
 
     public Seals getSeals() {
@@ -150,7 +220,7 @@ public final class ArcStateMachine {
         transactionRules.setSeals(seals);
     }
 
-    /** Returns an upper bound of the {@linkplain Transactions#toNumber number} of the entry that last decided a transaction. */
+    /** Returns an upper bound of the {@linkplain Transactions#toNumber number} of the entry that last invalidated the seals of its readers. */
     public long getLastDecisionIndex() {
         return transactionRules.getLastDecisionIndex();
     }
@@ -163,9 +233,22 @@ public final class ArcStateMachine {
         return appliedIndex;
     }
 
+    public long getAppliedTerm() {
+        return appliedTerm;
+    }
+
+    public ArcLineage getLineage() {
+        return lineage;
+    }
+
     /** Returns the version of the last write. It changes whenever a document does. */
     public long getLastVersion() {
         return lastVersion;
+    }
+
+    /** Returns a number that rises with every entry that a page depends on. Unlike the last version, it can rise behind a closed fence. */
+    public long getValidationNumber() {
+        return lastVersion + visibilityStepCount;
     }
 
     /** Returns what the {@link Command.RecoverArc} that was just applied has ceded to the children of a lost split, or null. */
@@ -176,6 +259,16 @@ public final class ArcStateMachine {
     /** Returns the {@link Command.RecoverArc#overrideId} that the arc has applied last. */
     public long getOverrideId() {
         return overrideId;
+    }
+
+    /** Returns whether the arc has applied an effective {@link Command.EnableChangeSets}. */
+    public boolean usesChangeSets() {
+        return usesChangeSets;
+    }
+
+    /** Returns the time of the last change set, or 0. */
+    public long getLastTimeMicros() {
+        return lastTimeMicros;
     }
 
     public long getChangeCount() {
@@ -244,13 +337,21 @@ public final class ArcStateMachine {
         try {
             outcome = switch (command) {
                 case null -> applyMembership(entry.membership());
-                case ApplyWrite apply -> applyWrite(apply, workingSet);
+                case Command.ApplyChangeSet apply -> applyChangeSet(apply.changeSet());
+                case Command.EnableChangeSets _ -> {
+                    usesChangeSets |= getTransactions().isIdle(getArc().extent());
+                    yield new Outcome.Completed();
+                }
+                case ApplyWrite apply -> requestRules.applyWrite(apply, workingSet);
                 case Command.EvictResults eviction -> {
                     results.applyEviction(eviction, appliedIndex + 1);
                     yield new Outcome.Completed();
                 }
                 case Command.TickKeyClock tick -> {
                     results.applyTick(tick, appliedIndex + 1);
+                    if (results.getKeyClock().getLastTickIndex() == appliedIndex + 1) {
+                        keyRowClock = keyRowClock.addTick();
+                    }
                     yield new Outcome.Completed();
                 }
                 case Command.TrimResults trim -> {
@@ -266,14 +367,32 @@ public final class ArcStateMachine {
                 case Command.RecordSalvage salvage -> {
                     // Reads across partitions take equal last versions for equal documents.
                     lastVersion += salvage.lostIntervals().isEmpty() ? 0 : 1;
+                    expiry.applyLoss(appliedIndex + 1);
+                    capture = capture.withGap(lastTimeMicros);
+                    indexes.applyLoss(lastTimeMicros);
+                    yield new Outcome.Completed();
+                }
+                case Command.ConfigureCapture configure -> {
+                    lastTimeMicros = Math.max(lastTimeMicros, configure.timeMicros());
+                    capture = capture.withSettings(configure.settings(), configure.confirmedEpoch(), lastTimeMicros)
+                            .withExpiry(configure.expiredSecond());
+                    yield new Outcome.Completed();
+                }
+                case Command.ConfigureIndexes configure -> {
+                    indexes.applyCatalog(configure.epoch(), configure.catalog(), lastTimeMicros);
+                    yield new Outcome.Completed();
+                }
+                case Command.AdvanceIndexes advance -> {
+                    indexes.applyStep(advance.step(), advance.rows(), store.rows());
+                    yield new Outcome.Completed();
+                }
+                case Command.RecordExpiryAudit record -> {
+                    expiry.applyAudit(record.audit());
                     yield new Outcome.Completed();
                 }
                 case Command.AdvanceVersion advance -> advanceVersion(advance);
                 case Command.RecoverArc recovery -> applyRecovery(recovery);
-                case SetFence setFence -> {
-                    outcomes.removeTransientOutcomes(setFence.outcomes());
-                    yield applyFence(setFence.fence());
-                }
+                case SetFence setFence -> applyFence(setFence.fence());
                 case SplitArc splitArc -> applySplit(splitArc.split(), workingSet);
                 case Command.BeginTransaction begin -> transactionRules.begin(begin, appliedIndex + 1);
                 case PrepareTransaction prepare -> transactionRules.prepare(prepare, workingSet);
@@ -281,12 +400,17 @@ public final class ArcStateMachine {
                 case FinishTransaction finish -> transactionRules.finish(finish, workingSet);
                 case ForgetTransaction forget -> transactionRules.forget(forget);
                 case Command.SealInterval seal -> transactionRules.sealInterval(seal, workingSet);
+                case Command.InvalidateSeals invalidation -> transactionRules.invalidateSeals(invalidation);
+                case Command.RemoveSeals _ -> transactionRules.removeSeals();
                 case Command.BeginUnsealing begin -> transactionRules.beginUnsealing(begin, appliedIndex + 1);
             };
         } catch (MutationEvaluator.DocumentNotLoadedException notLoaded) {
             return null;
         }
         appliedIndex++;
+        if (entry.term() != appliedTerm) {
+            lineage = lineage.withTermStart(appliedTerm, entry.term(), appliedIndex);
+        }
         appliedTerm = entry.term();
         if (command instanceof ApplyWrite || command instanceof DecideTransaction) {
             outcomes.recordWrittenRoot(appliedIndex, entry.key());
@@ -306,12 +430,7 @@ public final class ArcStateMachine {
             counters.increment(Counter.DEDUPLICATED_WRITES);
             return recorded;
         }
-        if (!arc.extent()
-                        .contains(
-                                write.isCrossArc()
-                                        ? write.root()
-                                        : write.mutations().getFirst().position())
-                || write.arcEpoch() < arc.getEpoch()) {
+        if (!arc.extent().contains(write.getDeciderPosition()) || write.arcEpoch() < arc.getEpoch()) {
             return new Outcome.Refused(
                     ErrorCode.STALE_EPOCH,
                     "arc " + arc.id() + " changed in epoch " + arc.getEpoch() + "; the write relies on epoch "
@@ -324,23 +443,11 @@ public final class ArcStateMachine {
                     "arc " + arc.id() + " has evicted the results up to index " + results.getEvictedIndex(),
                     false);
         }
-        if (!write.isCrossArc() && !enclosesAll(write.mutations())) {
+        if (!write.canSpanArcs() && !write.isEnclosedBy(arc.extent())) {
             return new Outcome.Refused(
                     ErrorCode.SPANS_ARCS, "arc " + arc.id() + " holds only a part of the write", false);
         }
         return null;
-    }
-
-    /** Returns whether {@code write} must wait for a transaction. */
-    public boolean isBlocked(Request.Write write) {
-        return write.isCrossArc()
-                ? getTransactions().coordinated() != null
-                : getTransactions().isLocked(write.root().getRootHash());
-    }
-
-    /** Returns a position that must be unsealed before {@code write} can be evaluated, or null. */
-    public @Nullable Position findSealedPut(Request.Write write) {
-        return arc.fence().isClosed() ? null : getSeals().findSealedPut(write.mutations());
     }
 
     public Outcome.Refused createDrainingRefusal() {
@@ -369,112 +476,63 @@ public final class ArcStateMachine {
     public void storeFrozen(boolean isFrozen) {
         outcomes.endCatchUp();
         damage.setFrozen(isFrozen);
-        byte[] key = MetadataKind.FROZEN_REPLICA.createKey(arc.id(), 0);
-        store.add(
-                isFrozen
-                        ? new StoreOperation.PutMetadata(
-                                key, Codec.of(Arc.class).encode(arc))
-                        : new StoreOperation.DeleteMetadata(key),
-                0);
+        metadataWriter.storeFrozen();
+    }
+
+    /** Adds the state of the arc to the open batch. */
+    public void scheduleStore() {
+        metadataWriter.scheduleStore();
     }
 
     /** Deletes the state of the arc from the store, but not its documents. The object is not used afterwards. */
     public void deleteState() {
-        isDeleted = true;
         storeFrozen(false);
-        store.add(new StoreOperation.UntrackUsage(arc.id()), 0);
-        results.deleteChunks(store, arc.id(), Long.MAX_VALUE);
-        store.add(new StoreOperation.DeleteMetadata(MetadataKind.ARC_STATE.createKey(arc.id(), 0)), 0);
+        transactionRows.removeAll();
+        metadataWriter.deleteState();
     }
 
-    /** Deletes every document in the extent of {@code arc}, those of a partial snapshot included. */
-    public static void deleteDocuments(BufferedStore store, Arc arc) {
-        store.add(new StoreOperation.DeleteMetadata(MetadataKind.PARTIAL_SNAPSHOT.createKey(arc.id(), 0)), 0);
-        store.add(new StoreOperation.UntrackUsage(arc.id()), 0);
-        store.add(
-                new StoreOperation.DeleteInterval(
-                        arc.id(), arc.extent().getKeyPrefix(), arc.extent().interval()),
-                0);
+    /** Stores the write results of a snapshot, which a start without a state deletes. Returns the changes that store the rest. */
+    public List<StoreOperation.MetadataChange> prepareStore() {
+        return metadataWriter.prepareStore();
     }
 
-    /** Applies unconditional puts and deletes, as far as they lie in the arc. */
-    void applyEffects(List<Mutation> effects, long version, WorkingSet workingSet) {
-        lastVersion = Math.max(lastVersion + 1, version);
-        for (Mutation effect : effects) {
-            Position position = effect.position();
-            if (effect.kind() == Mutation.Kind.PUT) {
-                StoredDocument document = new StoredDocument(position, version, effect.json());
-                store.putDocument(keyspace, document);
-                workingSet.onPut(document);
-            } else if (effect.kind() == Mutation.Kind.DELETE) {
-                store.deleteDocument(keyspace, position);
-                workingSet.onDelete(effect.getInterval());
-            } else {
-                store.deleteInRoot(
-                        keyspace,
-                        position,
-                        effect.getInterval().intersect(arc.extent().interval()));
-                workingSet.onDelete(effect.getInterval());
-            }
-            writeSample.add(position);
-        }
-        counters.add(Counter.APPLIED_WRITES, arc.id() == Arc.CONTROLLER_ID ? 0 : effects.size());
+    /** Raises the last version to at least {@code minVersion}. */
+    void raiseLastVersion(long minVersion) {
+        lastVersion = Math.max(lastVersion, minVersion);
     }
 
-    /** Returns the outcome of a logged write that cannot be evaluated now, or null. */
-    @Nullable
-    Outcome admitWrite(Request.Write write, long timeMillis) {
-        Outcome screened = screenWrite(write);
-        if (screened != null) {
-            return screened;
-        }
-        if (isBlocked(write) || findSealedPut(write) != null) {
-            return new Outcome.Blocked();
-        }
-        // Recorded, so that a delayed attempt of the same write is refused even after resume.
-        return arc.fence().isClosed() ? recordResult(write.id(), timeMillis, createDrainingRefusal()) : null;
-    }
-
-    private Outcome applyWrite(ApplyWrite apply, WorkingSet workingSet) {
-        Request.Write write = apply.write();
-        Outcome early = admitWrite(write, apply.timeMillis());
-        if (early != null) {
-            return early;
-        }
-        Evaluation evaluation =
-                outcomes.decideWrites(appliedIndex + 1, List.of(write.mutations()), arc.extent(), workingSet);
-        if (evaluation.failure() != null) {
-            skipVersionsIfUndecidable(evaluation, lastVersion + 1);
-            return recordFailure(write.id(), apply.timeMillis(), evaluation.failure());
-        }
-        applyEffects(evaluation.effects().getFirst(), lastVersion + 1, workingSet);
-        return recordResult(write.id(), apply.timeMillis(), new Outcome.Applied(lastVersion));
-    }
-
-    /** Undecidable writes may once have taken the versions up to {@code maxVersion}, which must not name other contents. */
-    void skipVersionsIfUndecidable(Evaluation evaluation, long maxVersion) {
-        if (evaluation.failure() != null && evaluation.failure().code() == ErrorCode.OUTCOME_UNKNOWN) {
-            lastVersion = Math.max(lastVersion, maxVersion);
-            counters.increment(Counter.UNDECIDABLE_WRITES);
-        }
-    }
-
-    Outcome recordFailure(RequestId id, long timeMillis, PrepareResult.Failure failure) {
-        return recordResult(id, timeMillis, new Outcome.Refused(failure.code(), failure.message(), true));
-    }
-
-    Outcome recordResult(RequestId id, long timeMillis, Outcome outcome) {
-        results.add(id, appliedIndex + 1, timeMillis, outcome);
-        return outcome;
-    }
-
-    private boolean enclosesAll(List<Mutation> mutations) {
-        for (Mutation mutation : mutations) {
-            if (!arc.extent().encloses(mutation.getInterval())) {
-                return false;
+    private Outcome applyChangeSet(ChangeSet changeSet) {
+        long previousNumber = getValidationNumber();
+        lastTimeMicros = changeSet.timeMicros();
+        lastVersion = changeSet.advanceVersion(lastVersion);
+        ChangeWriter.writeChanges(changeSet, store, keyspace, arc.extent());
+        expiry.applyChangeSet(changeSet, store.rows());
+        capture = ChangeRows.writeRows(capture, changeSet, arc.extent(), store.rows());
+        for (Change change : changeSet.changes()) {
+            if (change instanceof Change.DocumentChange documentChange) {
+                writeSample.add(documentChange.position());
+                indexes.applyChange(documentChange, arc.extent());
+                counters.increment(Counter.APPLIED_WRITES);
+            } else if (change instanceof Change.PutRow(Row row) && row.key().family() == KeyFamily.IDEMPOTENCY_KEY) {
+                keyRowClock = keyRowClock.addRow();
             }
         }
-        return true;
+        if (changeSet.hasPatch()) {
+            // The cache can hold a marked document whose patch was skipped.
+            invalidateCache();
+        }
+        visibilityStepCount += changeSet.step() != null && changeSet.step().affectsPages() ? 1 : 0;
+        if (changeHistory != null) {
+            changeHistory.recordChangeSet(
+                    changeSet, transactionRows.getSecondaries(), previousNumber, getValidationNumber());
+        }
+        if (changeSet.step() != null) {
+            transactionRows.applyStep(changeSet.step());
+        }
+        if (changeSet.result() != null) {
+            results.addResult(changeSet.result(), appliedIndex + 1, changeSet.getResultVersion(lastVersion));
+        }
+        return new Outcome.Completed();
     }
 
     private Outcome applyMembership(@Nullable Membership next) {
@@ -508,7 +566,19 @@ public final class ArcStateMachine {
         Interval released = new Interval(
                 arc.extent().interval().end(), previousExtent.interval().end());
         releasedExtent = released.isEmpty() ? null : new Extent(released, previousExtent.stripe());
+        if (releasedExtent != null) {
+            transactionRows.applyLostSplit(arc.extent());
+        }
         overrideId = recovery.overrideId();
+        if (recovery.isLossAccepted()) {
+            lineage = lineage.withAcceptedLoss(recovery.timeMillis());
+            indexes.applyLoss(lastTimeMicros);
+            if (capture.settings().isRecording()) {
+                // The lost entries may have resolved any time up to now.
+                lastTimeMicros = Math.max(lastTimeMicros, TimeUnit.MILLISECONDS.toMicros(recovery.timeMillis()));
+                capture = capture.withGap(lastTimeMicros);
+            }
+        }
         pendingVersionGap += recovery.versionGap();
         skipPendingVersions();
         transactionRules.recover(recovery, releasedExtent != null);
@@ -524,7 +594,7 @@ public final class ArcStateMachine {
     }
 
     private Outcome applyFence(Fence fence) {
-        if (fence.epoch() > arc.fence().epoch() && !getTransactions().isOpen()) {
+        if (fence.epoch() > arc.fence().epoch() && !getTransactions().isOpen() && transactionRows.permitsFence(fence)) {
             arc = arc.withFence(fence);
             skipPendingVersions();
             changeCount++;
@@ -533,7 +603,7 @@ public final class ArcStateMachine {
     }
 
     private Outcome applySplit(Split split, WorkingSet workingSet) {
-        if (split.epoch() <= arc.splitEpoch() || getTransactions().isOpen()) {
+        if (split.epoch() <= arc.splitEpoch() || getTransactions().isOpen() || transactionRows.hasIntent()) {
             return new Outcome.Completed();
         }
         long splitIndex = appliedIndex + 1;
@@ -545,7 +615,7 @@ public final class ArcStateMachine {
             childArcs.add(arc.createChildArc(split.firstArcId() + childArcs.size(), extent, splitIndex, split.epoch()));
         }
         // The copies can exceed the memory for one batch, so they precede every change of the state.
-        results.storeCopies(store, childArcs.stream().map(Arc::id).toList());
+        results.storeCopies(store, childArcs);
         if (readsLastPosition) {
             outcomes.decideLastPosition(splitIndex, workingSet);
         }
@@ -563,23 +633,5 @@ public final class ArcStateMachine {
                 ? SplitExtents.getStripedCollection(arc.extent(), stripeSplit)
                 : null;
         return collection == null || collection.isEmpty() ? null : collection;
-    }
-
-    /** Adds the state of the arc to the open batch. */
-    public void scheduleStore() {
-        if (!isStoreScheduled) {
-            isStoreScheduled = true;
-            store.runBeforeSubmit(this::storeState);
-        }
-    }
-
-    private void storeState() {
-        isStoreScheduled = false;
-        if (!isDeleted) {
-            store.putMetadata(
-                    MetadataKind.ARC_STATE.createKey(arc.id(), 0),
-                    getSeals().appendTo(Codec.of(ArcState.class).encode(getState())));
-            results.storeChanges(store, arc.id());
-        }
     }
 }

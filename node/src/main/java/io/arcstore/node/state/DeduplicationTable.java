@@ -1,11 +1,14 @@
 package io.arcstore.node.state;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.node.change.RecordedResult;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.TransactionKey;
+import io.arcstore.protocol.write.OperationResult;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.List;
@@ -17,10 +20,13 @@ import org.jspecify.annotations.Nullable;
  * replicated state. The result of a request id that is not here either never existed, or had a log index of at most
  * {@link #getEvictedIndex}.
  *
- * <p>A write with an idempotency key is also recorded under that key, if it succeeds. Its retry can come from another
+ * <p>Until the arc logs change sets, which store an {@link IdempotencyRow}, a successful write is also recorded under its key.
+ * Its retry can come from another
  * client and so has no low watermark: only age evicts a key, and the leader bounds their number by refusing new ones.
  */
 public final class DeduplicationTable {
+    /** The time of a result that evicts no other by age, and that only {@link #createEviction} or a count evicts. */
+    public static final long NO_TIME = 0;
     /** The stored form of the failure at index {@code i} is {@code -1 - i}, so this list is only ever appended to. */
     private static final List<ErrorCode> FAILURE_CODES = List.of(
             ErrorCode.CONDITION_FAILED,
@@ -30,9 +36,14 @@ public final class DeduplicationTable {
             ErrorCode.UNAVAILABLE,
             ErrorCode.OUTCOME_UNKNOWN,
             ErrorCode.INVALID_REQUEST,
-            ErrorCode.DISK_FULL);
+            ErrorCode.DISK_FULL,
+            ErrorCode.OVERLOADED,
+            ErrorCode.UNIQUE_VIOLATION);
 
-    private static final String REUSED_KEY_MESSAGE =
+    /** The index of a failure code is stored with this multiple of the number of its operation, which counts from 1. */
+    private static final int OPERATION_NUMBER_FACTOR = 256;
+
+    static final String REUSED_KEY_MESSAGE =
             "the idempotency key was already used for a different request to this coordinate";
 
     private static final long REQUEST_RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(5);
@@ -48,6 +59,8 @@ public final class DeduplicationTable {
     private final ResultRing byRequestId;
     private final ResultRing byKey;
     private final KeyClock keyClock;
+    private final ResultAges ages = new ResultAges();
+    private final ResultValues values = new ResultValues();
 
     DeduplicationTable(int maxCount, long evictedIndex, long evictedKeyIndex, KeyClock keyClock) {
         this.keyClock = keyClock;
@@ -90,7 +103,8 @@ public final class DeduplicationTable {
         if (result >= 0) {
             return new Outcome.Applied(result);
         }
-        ErrorCode code = FAILURE_CODES.get((int) (-1 - result));
+        ErrorCode code = FAILURE_CODES.get((int) (-1 - result) % OPERATION_NUMBER_FACTOR);
+        int operationNumber = (int) (-1 - result) / OPERATION_NUMBER_FACTOR;
         String message = switch (code) {
             case OUTCOME_UNKNOWN ->
                 "either the arc lost log entries while this write was in a transaction, or a document of this write "
@@ -98,7 +112,43 @@ public final class DeduplicationTable {
             case INVALID_REQUEST -> REUSED_KEY_MESSAGE;
             default -> "an earlier attempt of this write was refused with " + code;
         };
-        return new Outcome.Refused(code, message, true);
+        return new Outcome.Refused(code, message, true, operationNumber == 0 ? null : operationNumber - 1);
+    }
+
+    /** Returns what the operations of the applied write {@code id} have returned, or null if that is no longer known. */
+    public @Nullable List<OperationResult> findValues(RequestId id) {
+        long number = byRequestId.findNumber(id.clientId(), id.sequence());
+        if (number != ResultRing.NO_RESULT && byRequestId.hasId(number, id.clientId(), id.sequence())) {
+            return values.findResults(byRequestId.getIndex(number));
+        }
+        number = id.key() == null
+                ? ResultRing.NO_RESULT
+                : byKey.findNumber(id.key().keyHash(), id.key().requestHash());
+        return number == ResultRing.NO_RESULT ? null : values.findResults(byKey.getIndex(number));
+    }
+
+    public ResultValues getValues() {
+        return values;
+    }
+
+    /** Records the result in the change set at {@code index}. A success has {@code version}. */
+    void addResult(RecordedResult result, long index, long version) {
+        // The time of a change set follows the fastest clock, so it must not evict anything.
+        long timeMillis = NO_TIME;
+        switch (result) {
+            case RecordedResult.Success success -> {
+                add(result.id(), index, timeMillis, new Outcome.Applied(version));
+                if (success.values() != null) {
+                    values.addAppliedValues(new ResultValues.IndexedValues(index, success.values()));
+                }
+            }
+            case RecordedResult.Failure failure ->
+                add(
+                        result.id(),
+                        index,
+                        timeMillis,
+                        new Outcome.Refused(failure.code(), "", true, failure.operationIndex()));
+        }
     }
 
     /** Records the result of the entry at {@code index}, and evicts results that are too old or too many. */
@@ -106,7 +156,12 @@ public final class DeduplicationTable {
         long result = switch (outcome) {
             case Outcome.Applied applied -> applied.version();
             case Outcome.Refused refused
-            when FAILURE_CODES.contains(refused.code()) -> -1L - FAILURE_CODES.indexOf(refused.code());
+            when FAILURE_CODES.contains(refused.code()) ->
+                -1L
+                        - FAILURE_CODES.indexOf(refused.code())
+                        - (refused.operationIndex() == null
+                                ? 0
+                                : OPERATION_NUMBER_FACTOR * (refused.operationIndex() + 1L));
             default -> throw new IllegalArgumentException("cannot record " + outcome);
         };
         byRequestId.evictResults(timeMillis - REQUEST_RETENTION_MILLIS, maxCount - 1, index);
@@ -120,11 +175,26 @@ public final class DeduplicationTable {
     /** Records only the key of a write that another arc has coordinated. The entry {@code index} has no time. */
     void addKey(IdempotencyKey key, long index, long version) {
         keyClock.startAt(index);
-        byKey.appendResult(key.keyHash(), key.requestHash(), index, /* timeMillis= */ 0, version);
+        byKey.appendResult(key.keyHash(), key.requestHash(), index, NO_TIME, version);
     }
 
     void applyTick(Command.TickKeyClock tick, long index) {
         byKey.evictThrough(keyClock.applyTick(tick, index));
+    }
+
+    /** Lets this replica measure the age of its results. Every replica does so periodically, since any can become the leader. */
+    public void sampleAges(long nowNanos) {
+        ages.addSample(byRequestId.getNewestIndex(), getEvictedIndex(), nowNanos);
+    }
+
+    /** Returns the eviction of the results that have expired by the samples of this replica, or null if none is due. */
+    public Command.@Nullable EvictResults createEviction(boolean isUrgent, long nowNanos) {
+        long retentionNanos =
+                TimeUnit.MILLISECONDS.toNanos(isUrgent ? URGENT_RETENTION_MILLIS : REQUEST_RETENTION_MILLIS);
+        long overdueNanos = retentionNanos + TimeUnit.MILLISECONDS.toNanos(EVICTION_DELAY_MILLIS);
+        return ages.findIndexOlderThan(isUrgent ? retentionNanos : overdueNanos, nowNanos) > getEvictedIndex()
+                ? new Command.EvictResults(NO_TIME, isUrgent, ages.findIndexOlderThan(retentionNanos, nowNanos))
+                : null;
     }
 
     public boolean isEvictionDue(Command.EvictResults eviction) {
@@ -133,6 +203,7 @@ public final class DeduplicationTable {
     }
 
     void applyEviction(Command.EvictResults eviction, long index) {
+        byRequestId.evictThrough(eviction.maxIndex());
         byRequestId.evictResults(getRequestCutoffMillis(eviction), maxCount, index);
         byKey.evictResults(getKeyCutoffMillis(eviction.timeMillis()), Integer.MAX_VALUE, index);
     }
@@ -141,10 +212,10 @@ public final class DeduplicationTable {
         byRequestId.evictResults(Long.MIN_VALUE, retainedCount, index);
     }
 
-    /** Stores the results for each of {@code childArcIds}. It may submit batches, so the caller is between two log entries. */
-    void storeCopies(BufferedStore store, List<Long> childArcIds) {
-        byRequestId.storeCopies(store, childArcIds);
-        byKey.storeCopies(store, childArcIds);
+    /** Stores the results for each of {@code childArcs}. It may submit batches, so the caller is between two log entries. */
+    void storeCopies(BufferedStore store, List<Arc> childArcs) {
+        byRequestId.storeCopies(store, childArcs, child -> values.encodeSection(child.extent()));
+        byKey.storeCopies(store, childArcs, _ -> ResultRing.NO_SUFFIX);
     }
 
     /** Makes a new child arc share the results of the arc that has just been split. */
@@ -157,9 +228,11 @@ public final class DeduplicationTable {
     public byte[] encode() {
         byte[] requestIds = byRequestId.encodeSection();
         byte[] keys = byKey.encodeSection();
-        return ByteBuffer.allocate(requestIds.length + keys.length)
+        byte[] encodedValues = values.encodeSection();
+        return ByteBuffer.allocate(requestIds.length + keys.length + encodedValues.length)
                 .put(requestIds)
                 .put(keys)
+                .put(encodedValues)
                 .array();
     }
 
@@ -167,7 +240,12 @@ public final class DeduplicationTable {
     public void load(byte[] encoded, boolean isStored) {
         LongBuffer buffer = ByteBuffer.wrap(encoded).asLongBuffer();
         while (buffer.hasRemaining()) {
-            (buffer.get() == ResultRing.Kind.REQUEST_IDS.tag ? byRequestId : byKey).loadSection(buffer, isStored);
+            long tag = buffer.get();
+            if (tag == ResultValues.SECTION_TAG) {
+                values.loadSection(encoded, buffer, isStored);
+            } else {
+                (tag == ResultRing.Kind.REQUEST_IDS.tag ? byRequestId : byKey).loadSection(buffer, isStored);
+            }
         }
     }
 
@@ -176,8 +254,9 @@ public final class DeduplicationTable {
     }
 
     void storeChanges(BufferedStore store, long arcId) {
-        byRequestId.storeChanges(store, arcId);
-        byKey.storeChanges(store, arcId);
+        values.evictThrough(getEvictedIndex());
+        byRequestId.storeChanges(store, arcId, values.takeUnstoredSection());
+        byKey.storeChanges(store, arcId, ResultRing.NO_SUFFIX);
     }
 
     void deleteChunks(BufferedStore store, long arcId, long maxIndex) {
@@ -202,8 +281,7 @@ public final class DeduplicationTable {
                 .toList();
     }
 
-    @Nullable
-    Outcome findByKey(IdempotencyKey key) {
+    public @Nullable Outcome findByKey(IdempotencyKey key) {
         long number = byKey.findNumber(key.keyHash(), key.requestHash());
         if (number == ResultRing.NO_RESULT) {
             return null;

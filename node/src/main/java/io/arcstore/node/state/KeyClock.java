@@ -17,7 +17,7 @@ public final class KeyClock {
     private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** The promised 10 minutes, and 5% for a clock that runs fast. */
-    private static final int RETENTION_TICK_COUNT = 21;
+    static final int RETENTION_TICK_COUNT = 21;
 
     private final Deque<Long> tickIndexes;
     private final LongSupplier nanoClock;
@@ -31,7 +31,7 @@ public final class KeyClock {
         this.intervalStartNanos = nanoClock.getAsLong();
     }
 
-    /** Returns false before the first tick, which needs format version 6. */
+    /** Returns false before the first tick. */
     public boolean isRunning() {
         return !tickIndexes.isEmpty();
     }
@@ -65,7 +65,7 @@ public final class KeyClock {
         return tickIndexes.size() > RETENTION_TICK_COUNT ? tickIndexes.removeFirst() : 0;
     }
 
-    private long getLastTickIndex() {
+    long getLastTickIndex() {
         return isRunning() ? tickIndexes.getLast() : 0;
     }
 }

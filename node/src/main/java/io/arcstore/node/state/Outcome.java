@@ -4,6 +4,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.PrepareResult;
 import io.arcstore.protocol.Response;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the proposer of a command learns. */
 public sealed interface Outcome {
@@ -11,7 +12,15 @@ public sealed interface Outcome {
     record Applied(long version) implements Outcome {}
 
     /** See {@link Response.ErrorResponse}. */
-    record Refused(ErrorCode code, String message, boolean isFinal) implements Outcome {}
+    record Refused(
+            ErrorCode code,
+            String message,
+            boolean isFinal,
+            @Nullable Integer operationIndex) implements Outcome {
+        public Refused(ErrorCode code, String message, boolean isFinal) {
+            this(code, message, isFinal, null);
+        }
+    }
 
     /** The command has no result yet because a transaction is open, perhaps its own. It can be proposed again later. */
     record Blocked() implements Outcome {}

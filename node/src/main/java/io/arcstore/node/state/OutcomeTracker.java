@@ -1,11 +1,9 @@
 package io.arcstore.node.state;
 
-import io.arcstore.model.Arc;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.node.state.MutationEvaluator.Evaluation;
 import io.arcstore.protocol.EntryOutcome;
 import io.arcstore.protocol.LoggedOutcomes;
@@ -35,19 +33,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The same outcomes let a damaged replica {@linkplain #beginCatchUp catch up} with another one, so that the writes in its log are
  * not lost with the other's copy.
  *
- * <p>Before format version 5 the outcomes are transient: no state holds them, and only results, votes and decisions wait for them. Reads do
- * not, because a leader of release 0.2.0 logs none.
- *
  * <p>A successful write of one patch is not logged, since its only effect is lost together with the document that it read. Neither is
  * a prepare, whose outcome is the decision of the coordinator arc. See journal/logged-outcomes.md.
  */
 public final class OutcomeTracker {
-    /** What a follower keeps for the retries that it may answer as the next leader. */
-    private static final int MAX_FOLLOWER_TRANSIENT_OUTCOMES = 1024;
 
     private final long arcId;
     private final Deque<EntryOutcome> unloggedOutcomes = new ArrayDeque<>();
-    private final Deque<EntryOutcome> transientOutcomes = new ArrayDeque<>();
     /** The last write of each root that depends on an unlogged outcome. The outcomes of a loaded state count for {@link Entry#ALL_KEYS}. */
     private final Long2LongOpenHashMap unloggedIndexesByRootHash = new Long2LongOpenHashMap();
 
@@ -59,7 +51,7 @@ public final class OutcomeTracker {
     /**
      * The replicated and stored form.
      *
-     * @param isLogging is false in an upgraded cluster until the arc has applied its first {@link Command.RecordOutcomes}
+     * @param isLogging is false in a state from release 0.2.0 or earlier, until the arc has applied its first {@link Command.RecordOutcomes}
      * @param replayedLogs those of this arc, and of the arcs that its unapplied splits create
      * @param salvageId see {@link SalvageReplay}
      */
@@ -68,7 +60,7 @@ public final class OutcomeTracker {
             List<EntryOutcome> unloggedOutcomes,
             List<Interval> lostIntervals,
             List<LoggedOutcomes> replayedLogs,
-            @OptionalField(1) @Since(6) long salvageId) {
+            @OptionalField(1) long salvageId) {
         static final State INITIAL = new State(true, List.of(), List.of(), List.of(), 0);
 
         /** A child arc has the results and documents of its parent, so it must log their outcomes before it answers with them. */
@@ -89,7 +81,7 @@ public final class OutcomeTracker {
         }
     }
 
-    /** Returns null for the state of format version 4. */
+    /** Returns null for a state from release 0.2.0 or earlier. */
     @Nullable
     State getState() {
         return isLogging || isReplaying()
@@ -111,12 +103,6 @@ public final class OutcomeTracker {
         return !replay.isUnlogged() && !hasUnloggedOutcomeThrough(index);
     }
 
-    /** Returns whether the leader may send a result that depends on the entries up to {@code index}. */
-    public boolean canAcknowledgeThrough(long index) {
-        return isLoggedThrough(index)
-                && (transientOutcomes.isEmpty() || transientOutcomes.getFirst().index() > index);
-    }
-
     /** Returns the index through which a read of the root, or of {@link Entry#ALL_KEYS}, needs {@link #isLoggedThrough}. */
     public long getLastUnloggedWriteIndex(long rootHash) {
         if (unloggedOutcomes.isEmpty()) {
@@ -128,22 +114,11 @@ public final class OutcomeTracker {
     }
 
     public List<EntryOutcome> listUnloggedAfter(long index) {
-        return listAfter(unloggedOutcomes, index);
-    }
-
-    public List<EntryOutcome> listTransientAfter(long index) {
-        return listAfter(transientOutcomes, index);
-    }
-
-    public void trimTransientOutcomes() {
-        while (transientOutcomes.size() > MAX_FOLLOWER_TRANSIENT_OUTCOMES) {
-            transientOutcomes.removeFirst();
-        }
-    }
-
-    /** A child arc answers retries with the results of its {@code parent}. */
-    public void inheritTransientOutcomes(OutcomeTracker parent) {
-        transientOutcomes.addAll(parent.transientOutcomes);
+        return unloggedOutcomes.isEmpty() || unloggedOutcomes.getLast().index() <= index
+                ? List.of()
+                : unloggedOutcomes.stream()
+                        .filter(outcome -> outcome.index() > index)
+                        .toList();
     }
 
     /** Takes note that a salvage empties {@code intervals}. {@code logs} must hold every committed entry that is not applied. */
@@ -226,11 +201,6 @@ public final class OutcomeTracker {
         unloggedIndexesByRootHash.values().removeIf((long index) -> !hasUnloggedOutcomeThrough(index));
     }
 
-    void removeTransientOutcomes(List<EntryOutcome> logged) {
-        transientOutcomes.removeIf(outcome ->
-                !logged.isEmpty() && outcome.index() <= logged.getLast().index());
-    }
-
     /** Evaluates {@code writes} without logging the outcome. A mutation that reads a lost document fails with OUTCOME_UNKNOWN. */
     Evaluation evaluateWrites(List<List<Mutation>> writes, Extent extent, WorkingSet workingSet) {
         return workingSet.evaluateWrites(writes, extent, replay.lostIntervals());
@@ -287,15 +257,7 @@ public final class OutcomeTracker {
     private void addUnloggedOutcome(EntryOutcome outcome) {
         if (isLogging) {
             unloggedOutcomes.addLast(outcome);
-        } else if (arcId != Arc.CONTROLLER_ID) {
-            transientOutcomes.addLast(outcome);
         }
-    }
-
-    private static List<EntryOutcome> listAfter(Deque<EntryOutcome> outcomes, long index) {
-        return outcomes.isEmpty() || outcomes.getLast().index() <= index
-                ? List.of()
-                : outcomes.stream().filter(outcome -> outcome.index() > index).toList();
     }
 
     private static boolean isSinglePatch(List<List<Mutation>> writes) {

@@ -1,5 +1,6 @@
 package io.arcstore.node.state;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,20 @@ public record ResultMemory(List<DeduplicationTable> tables) {
 
     public long countKeys() {
         return countResults(ResultRing.Kind.IDEMPOTENCY_KEYS);
+    }
+
+    /** Drops values for retries above {@code maxHeapBytes}. The tables that hold less than an equal share keep theirs. */
+    public void trimValues(long maxHeapBytes) {
+        List<ResultValues> ascending = tables.stream()
+                .map(DeduplicationTable::getValues)
+                .filter(values -> values.getHeapBytes() > 0)
+                .sorted(Comparator.comparingLong(ResultValues::getHeapBytes))
+                .toList();
+        long remainingBytes = maxHeapBytes;
+        for (int index = 0; index < ascending.size(); index++) {
+            ascending.get(index).trimValues(remainingBytes / (ascending.size() - index));
+            remainingBytes -= ascending.get(index).getHeapBytes();
+        }
     }
 
     Set<ResultBuffer> listBuffers() {

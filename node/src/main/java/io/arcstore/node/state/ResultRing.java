@@ -7,6 +7,7 @@ import static io.arcstore.node.state.ResultBuffer.INDEX;
 import static io.arcstore.node.state.ResultBuffer.RESULT;
 import static io.arcstore.node.state.ResultBuffer.TIME_MILLIS;
 
+import io.arcstore.model.Arc;
 import io.arcstore.node.store.BufferedStore;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.storage.api.StoreOperation;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 
@@ -30,6 +32,7 @@ import java.util.stream.LongStream;
  */
 final class ResultRing {
     static final long NO_RESULT = -1;
+    static final byte[] NO_SUFFIX = {};
 
     /** What the ids of a ring are. The tag is stored. */
     enum Kind {
@@ -122,8 +125,19 @@ final class ResultRing {
         return getField(number, RESULT);
     }
 
+    long getIndex(long number) {
+        return getField(number, INDEX);
+    }
+
     boolean hasResultBefore(long cutoffMillis) {
-        return getCount() > 0 && getField(firstNumber, TIME_MILLIS) < cutoffMillis;
+        return getCount() > 0
+                && getField(firstNumber, TIME_MILLIS) != DeduplicationTable.NO_TIME
+                && getField(firstNumber, TIME_MILLIS) < cutoffMillis;
+    }
+
+    /** Returns the log index of the newest result, or 0. */
+    long getNewestIndex() {
+        return getCount() == 0 ? 0 : getLastIndex();
     }
 
     /**
@@ -156,12 +170,13 @@ final class ResultRing {
                 .appendFields(LongBuffer.wrap(new long[] {idHigh, idLow, index, timeMillis, result}), 0);
     }
 
-    /** Stores all results as one chunk of each of {@code arcIds}. It may submit batches, so the caller is between two log entries. */
-    void storeCopies(BufferedStore store, List<Long> arcIds) {
+    /** Stores all results as one chunk of each of {@code arcs}, followed by its suffix. It may submit batches, so the caller is between two log entries. */
+    void storeCopies(BufferedStore store, List<Arc> arcs, Function<Arc, byte[]> suffixEncoder) {
         if (getCount() > 0) {
             byte[] chunk = encodeSection();
-            for (long arcId : arcIds) {
-                store.putMetadata(createChunkKey(arcId, getLastIndex()), chunk);
+            for (Arc arc : arcs) {
+                store.putMetadata(
+                        createChunkKey(arc.id(), getLastIndex()), appendSuffix(chunk, suffixEncoder.apply(arc)));
                 store.submitIfFull();
             }
         }
@@ -230,11 +245,11 @@ final class ResultRing {
         }
     }
 
-    /** Stores the new results as one chunk, and deletes the chunks that are wholly evicted. */
-    void storeChanges(BufferedStore store, long arcId) {
+    /** Stores the new results and {@code suffix} as one chunk, and deletes the chunks that are wholly evicted. */
+    void storeChanges(BufferedStore store, long arcId, byte[] suffix) {
         long startNumber = Math.max(firstNumber, firstUnstoredNumber);
         if (startNumber < getNextNumber()) {
-            store.putMetadata(createChunkKey(arcId, getLastIndex()), encodeFrom(startNumber));
+            store.putMetadata(createChunkKey(arcId, getLastIndex()), appendSuffix(encodeFrom(startNumber), suffix));
             addChunk(getLastIndex());
         }
         deleteChunks(store, arcId, evictedIndex);
@@ -250,6 +265,15 @@ final class ResultRing {
     private void addChunk(long chunkIndex) {
         chunkIndexes.addLast(chunkIndex);
         firstUnstoredNumber = getNextNumber();
+    }
+
+    private static byte[] appendSuffix(byte[] chunk, byte[] suffix) {
+        return suffix.length == 0
+                ? chunk
+                : ByteBuffer.allocate(chunk.length + suffix.length)
+                        .put(chunk)
+                        .put(suffix)
+                        .array();
     }
 
     private byte[] createChunkKey(long arcId, long chunkIndex) {

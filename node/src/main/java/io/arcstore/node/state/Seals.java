@@ -5,6 +5,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.wire.Codec;
+import io.arcstore.protocol.write.Statement;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The intervals in which a partition is empty and refuses puts, so that reads across the partitions of its root can skip them.
- * It is replicated state. Only a committed transaction removes the seals, and the coordinator arc decides every transaction,
+ * It is replicated state. They are removed only after an entry of the coordinator arc, an invalidation or a decision of the old protocol,
  * so a reader learns from the coordinator arc alone whether all seals that it knows still hold.
  */
 public record Seals(List<Interval> intervals) {
@@ -50,6 +51,22 @@ public record Seals(List<Interval> intervals) {
             }
         }
         return null;
+    }
+
+    /** Returns the first sealed position at which {@code statements} can insert a document. */
+    public @Nullable Position findSealedInsert(List<Statement> statements) {
+        for (Interval interval : intervals) {
+            for (Statement statement : statements) {
+                if (statement.operation().canInsertDocument() && interval.contains(statement.position())) {
+                    return statement.position();
+                }
+            }
+        }
+        return null;
+    }
+
+    public boolean containsPosition(Position position) {
+        return intervals.stream().anyMatch(interval -> interval.contains(position));
     }
 
     Seals withInterval(Interval added) {

@@ -50,13 +50,15 @@ final class TransactionRules {
     private static final long MAX_TIME_MILLIS = 1L << 42;
 
     private final ArcStateMachine machine;
+    private final RequestRules requests;
     private Transactions transactions;
     private Seals seals = Seals.NONE;
 
-    /** At least the {@linkplain Transactions#toNumber number} of the entry of the last decision. It is not stored, so replicas can differ in it. */
+    /** At least the {@linkplain Transactions#toNumber number} of the last decision or invalidation of seals. It is not stored, so replicas can differ in it. */
     private long lastDecisionIndex;
 
-    TransactionRules(ArcStateMachine machine, Transactions transactions) {
+    TransactionRules(ArcStateMachine machine, RequestRules requests, Transactions transactions) {
+        this.requests = requests;
         this.machine = machine;
         this.transactions = transactions;
         this.lastDecisionIndex = transactions.toNumber(machine.getAppliedIndex());
@@ -87,6 +89,8 @@ final class TransactionRules {
         if (machine.getOutcomes().isUndecidable(index, seal.interval())
                 || machine.getOutcomes().decideLastPosition(index, workingSet) != null
                 || transactions.isOpen()
+                || machine.getTransactionRows().listIntents().stream()
+                        .anyMatch(intent -> intent.changesInterval(seal.interval()))
                 || extended.intervals().size() > Seals.MAX_INTERVALS) {
             return new Outcome.Refused(
                     ErrorCode.CONDITION_FAILED,
@@ -94,6 +98,26 @@ final class TransactionRules {
                     false);
         }
         seals = extended;
+        return new Outcome.Completed();
+    }
+
+    Outcome invalidateSeals(Command.InvalidateSeals invalidation) {
+        if (!machine.getArc().extent().contains(invalidation.root())) {
+            return createSplitRefusal();
+        }
+        lastDecisionIndex = transactions.toNumber(machine.getAppliedIndex() + 1);
+        return new Outcome.Completed();
+    }
+
+    Outcome removeSeals() {
+        seals = Seals.NONE;
+        transactions = new Transactions(
+                transactions.coordinated(),
+                transactions.prepared(),
+                transactions.lastFinished(),
+                transactions.numberOffset(),
+                /* recoveredRoot= */ null,
+                transactions.unfinishedCommits());
         return new Outcome.Completed();
     }
 
@@ -143,10 +167,11 @@ final class TransactionRules {
     /** The fences of the participants decide on a write that does not address this arc. */
     private @Nullable Outcome admitWrite(Request.Write write, Command.BeginTransaction begin) {
         return begin.limitsFenceToExtent()
-                        && !machine.isBlocked(write)
+                        && !machine.usesChangeSets()
+                        && !requests.isBlocked(write)
                         && !Transactions.isAddressed(machine.getArc().extent(), write.mutations())
                 ? machine.screenWrite(write)
-                : machine.admitWrite(write, begin.timeMillis());
+                : requests.admitWrite(write, begin.timeMillis());
     }
 
     Outcome prepare(PrepareTransaction prepare, WorkingSet workingSet) {
@@ -165,16 +190,11 @@ final class TransactionRules {
             return new Outcome.Refused(
                     ErrorCode.INVALID_REQUEST, "transaction " + prepare.id().number() + " is over", false);
         }
-        Arc arc = machine.getArc();
-        Evaluation evaluation = arc.fence().isClosed()
-                ? new Evaluation(
-                        List.of(),
-                        new PrepareResult.Failure(
-                                -1,
-                                ErrorCode.DRAINING,
-                                machine.createDrainingRefusal().message()),
-                        /* hasReadDocuments= */ false)
-                : machine.getOutcomes().evaluateWrites(prepare.writes(), arc.extent(), workingSet);
+        PrepareResult.Failure refusal = findRefusal(prepare);
+        Evaluation evaluation = refusal != null
+                ? new Evaluation(List.of(), refusal, /* hasReadDocuments= */ false)
+                : machine.getOutcomes()
+                        .evaluateWrites(prepare.writes(), machine.getArc().extent(), workingSet);
         PrepareResult prepareResult = createVote(evaluation, prepare.keys());
         transactions = new Transactions(
                 transactions.coordinated(),
@@ -188,6 +208,23 @@ final class TransactionRules {
                 null,
                 transactions.unfinishedCommits());
         return new Outcome.Voted(prepareResult);
+    }
+
+    /** An arc that logs change sets still takes part in the removal of seals and locks, whose mutations do nothing. */
+    private PrepareResult.@Nullable Failure findRefusal(PrepareTransaction prepare) {
+        if (machine.getArc().fence().isClosed()) {
+            return new PrepareResult.Failure(
+                    -1, ErrorCode.DRAINING, machine.createDrainingRefusal().message());
+        }
+        boolean isRefused = machine.usesChangeSets()
+                && prepare.writes().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(mutation ->
+                                mutation.kind() != Mutation.Kind.CHECK || WorkingSet.readsDocument(mutation));
+        return isRefused
+                ? new PrepareResult.Failure(
+                        -1, ErrorCode.UNAVAILABLE, "arc " + machine.getArc().id() + " logs change sets")
+                : null;
     }
 
     Outcome decide(DecideTransaction decide, WorkingSet workingSet) {
@@ -212,19 +249,19 @@ final class TransactionRules {
         if (!machine.getArc().fence().isClosed()) {
             applyCommitted(evaluation.effects(), decision, workingSet);
         }
-        machine.skipVersionsIfUndecidable(evaluation, prepareResult.lastVersion() + writes.size());
+        requests.skipVersionsIfUndecidable(evaluation, prepareResult.lastVersion() + writes.size());
         Map<Integer, PrepareResult.Failure> refusals = new HashMap<>();
         decide.refusals().forEach(refusal -> refusals.putIfAbsent(refusal.writeIndex(), refusal.failure()));
         for (int index = 0; index < open.writes().size(); index++) {
             RequestId id = open.writes().get(index).id();
             if (index < decision.committedCount()) {
-                machine.recordResult(id, decide.timeMillis(), new Outcome.Applied(decision.firstVersion() + index));
+                requests.recordResult(id, decide.timeMillis(), new Outcome.Applied(decision.firstVersion() + index));
             } else if (prepareResult.failure() != null
                     && !decide.isRetryable()
                     && (index == 0 || prepareResult.failure().mutationIndex() < 0)) {
-                machine.recordFailure(id, decide.timeMillis(), prepareResult.failure());
+                requests.recordFailure(id, decide.timeMillis(), prepareResult.failure());
             } else if (refusals.containsKey(index)) {
-                machine.recordFailure(id, decide.timeMillis(), refusals.get(index));
+                requests.recordFailure(id, decide.timeMillis(), refusals.get(index));
             }
         }
         setCoordinated(new Coordinated(open.id(), open.writes(), decision, decide.preparedExtents()));
@@ -273,7 +310,7 @@ final class TransactionRules {
                     -1,
                     ErrorCode.OUTCOME_UNKNOWN,
                     "arc " + machine.getArc().id() + " has lost the outcome of the write");
-            open.writes().forEach(write -> machine.recordFailure(write.id(), timeMillis, failure));
+            open.writes().forEach(write -> requests.recordFailure(write.id(), timeMillis, failure));
             open = null;
         }
         transactions = new Transactions(
@@ -352,7 +389,7 @@ final class TransactionRules {
 
     private void applyCommitted(List<List<Mutation>> effects, Decision decision, WorkingSet workingSet) {
         for (int index = 0; index < decision.committedCount(); index++) {
-            machine.applyEffects(effects.get(index), decision.firstVersion() + index, workingSet);
+            requests.applyEffects(effects.get(index), decision.firstVersion() + index, workingSet);
         }
     }
 

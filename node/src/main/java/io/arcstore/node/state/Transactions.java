@@ -4,7 +4,6 @@ import io.arcstore.model.Extent;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.protocol.Decision;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PrepareResult;
@@ -29,9 +28,9 @@ public record Transactions(
         @Nullable Coordinated coordinated,
         @Nullable Prepared prepared,
         @Nullable TransactionId lastFinished,
-        @OptionalField(1) @Since(6) long numberOffset,
-        @OptionalField(2) @Since(6) @Nullable Position recoveredRoot,
-        @OptionalField(3) @Since(6) List<UnfinishedCommit> unfinishedCommits) {
+        @OptionalField(1) long numberOffset,
+        @OptionalField(2) @Nullable Position recoveredRoot,
+        @OptionalField(3) List<UnfinishedCommit> unfinishedCommits) {
     public static final Transactions NONE = new Transactions(null, null, null, 0, null, List.of());
 
     /** A transaction on its coordinator arc. Its {@code writes} take effect in order, each atomically. */
@@ -39,7 +38,7 @@ public record Transactions(
             TransactionId id,
             List<Request.Write> writes,
             @Nullable Decision decision,
-            @OptionalField(1) @Since(6) List<Extent> preparedExtents) {
+            @OptionalField(1) List<Extent> preparedExtents) {
         public boolean isDecided() {
             return decision != null;
         }
@@ -57,7 +56,7 @@ public record Transactions(
             TransactionId id,
             PrepareResult prepareResult,
             List<List<Mutation>> effects,
-            @OptionalField(1) @Since(6) List<TransactionKey> keys) {
+            @OptionalField(1) List<TransactionKey> keys) {
         boolean hasPatch() {
             return effects.stream().flatMap(List::stream).anyMatch(effect -> effect.kind() == Mutation.Kind.PATCH);
         }
@@ -108,6 +107,19 @@ public record Transactions(
 
     public boolean isOpen() {
         return coordinated != null || findLockedRoot() != null;
+    }
+
+    /** Returns whether no transaction is open, and every participant has finished those that the arc with {@code extent} coordinates. */
+    public boolean isIdle(Extent extent) {
+        return !isOpen() && findUnfinishedCommit(extent) == null;
+    }
+
+    /** All parts of a split inherit the commits, but only the one whose {@code extent} contains the root can finish them. */
+    public @Nullable UnfinishedCommit findUnfinishedCommit(Extent extent) {
+        return unfinishedCommits.stream()
+                .filter(commit -> extent.contains(commit.id().root()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Converts a log index into a number that increases also across a loss of entries. */

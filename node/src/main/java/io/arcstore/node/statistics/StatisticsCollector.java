@@ -21,6 +21,11 @@ import java.util.function.Consumer;
 
 /** Answers the controller's requests for statistics from the replicas of this node. An answer is a hint and needs no confirmation. */
 public final class StatisticsCollector {
+    /** Those of about 500 checkouts per second. */
+    private static final int MIN_PRIMARY_INTENTS = 8;
+
+    private static final double SATURATED_UTILIZATION = 0.95;
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private boolean isScanning;
@@ -55,15 +60,22 @@ public final class StatisticsCollector {
             machine.getWriteSample().clearPositions();
             collection = PositionSamples.findBusyCollection(sample);
         }
+        boolean isUnsaturatedPrimary =
+                machine.getTransactionRows().getSecondaries().getVisibleIntentCount() >= MIN_PRIMARY_INTENTS
+                        && context.scheduler().getUtilization() < SATURATED_UTILIZATION;
         if (collection == null) {
-            responder.accept(new StatisticsResponse.WriteStatistics(arc, sample, null, null));
+            responder.accept(new StatisticsResponse.WriteStatistics(arc, sample, null, null, isUnsaturatedPrimary));
         } else {
-            collectCollectionStatistics(arc, sample, collection, responder);
+            collectCollectionStatistics(arc, sample, collection, isUnsaturatedPrimary, responder);
         }
     }
 
     private void collectCollectionStatistics(
-            Arc arc, List<Position> sample, Position collection, Consumer<Response> responder) {
+            Arc arc,
+            List<Position> sample,
+            Position collection,
+            boolean isUnsaturatedPrimary,
+            Consumer<Response> responder) {
         Interval children = arc.extent().interval().intersect(Interval.ofDescendants(collection));
         context.store()
                 .readRoots(
@@ -73,7 +85,7 @@ public final class StatisticsCollector {
                             try (DocumentCursor cursor =
                                     view.openCursor(arc.extent().getKeyPrefix(), children, true)) {
                                 return new StatisticsResponse.WriteStatistics(
-                                        arc, sample, collection, cursor.advance());
+                                        arc, sample, collection, cursor.advance(), isUnsaturatedPrimary);
                             }
                         }),
                         statistics -> responder.accept(statistics.orElseGet(this::createDamageRefusal)));

@@ -6,6 +6,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Usage;
+import io.arcstore.model.compression.DictionarySet;
 import io.arcstore.node.port.NodeOptions;
 import io.arcstore.node.store.ScanExecutor.KnownInterval;
 import io.arcstore.protocol.DeferredTask;
@@ -13,6 +14,7 @@ import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
 import io.arcstore.protocol.Scheduler;
+import io.arcstore.protocol.wire.CompressedDocuments;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.DocumentImport;
 import io.arcstore.storage.api.DocumentStore;
@@ -23,14 +25,15 @@ import io.arcstore.storage.api.StoreOperation.PutDocument;
 import io.arcstore.storage.api.StoreOperation.PutMetadata;
 import io.arcstore.storage.api.StoreSnapshot;
 import io.arcstore.storage.api.StoreView;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -46,6 +49,8 @@ import org.jspecify.annotations.Nullable;
  * arc at some applied index. A read that misses the cache sees the unwritten changes of its root through an
  * {@link OverlayView}, so it waits for no write. Under load batches are large, because the store then inserts nearby keys
  * together and writes the state of each arc less often.
+ *
+ * <p>Any thread may call {@link #scanCache} and {@link #scanRootDetached}. It can then see a part of the entry that is being applied.
  */
 public final class BufferedStore {
     /** The heap of one unwritten change beyond its document. */
@@ -73,9 +78,14 @@ public final class BufferedStore {
     private final long maxUnwrittenBytes;
     private final DeferredTask submitTask;
     private final ComputeQueue computeQueue;
+    private final BufferedRows rows;
 
     private final Deque<Batch> unwrittenBatches = new ArrayDeque<>();
     private Batch openBatch = new Batch(1);
+    /** The open batch and the unwritten ones, newest first, for reads from any thread. */
+    private volatile List<Batch> overlayBatches = List.of(openBatch);
+
+    private Runnable changeListener = () -> {};
     private long unwrittenBytes;
     private long lastProgressNanos;
     private long lastCacheId;
@@ -88,7 +98,7 @@ public final class BufferedStore {
         final List<Runnable> beforeSubmit = new ArrayList<>();
         final List<Runnable> afterWrite = new ArrayList<>();
         final List<Runnable> capacityWaiters = new ArrayList<>();
-        final Long2ObjectOpenHashMap<RootChanges> changesByRootHash = new Long2ObjectOpenHashMap<>();
+        final Map<Long, RootChanges> changesByRootHash = new ConcurrentHashMap<>();
         final Set<Long> trackedArcIds = new HashSet<>();
         long byteCount;
         int delayCount;
@@ -114,15 +124,19 @@ public final class BufferedStore {
         }
     }
 
-    private record CacheFill(ScanOutcome outcome, PackedRoot known) {}
-
     public BufferedStore(DocumentStore store, Scheduler scheduler, NodeOptions options) {
         this.store = store;
         this.computeQueue = new ComputeQueue(store);
+        this.rows = new BufferedRows(this, store);
         this.scheduler = scheduler;
         this.cache = new RootCache(options.memory().cacheBytes());
         this.maxUnwrittenBytes = options.memory().getUnwrittenBytes();
         this.submitTask = new DeferredTask(scheduler, BATCH_DELAY_NANOS, this::submitUnlessBusy);
+    }
+
+    /** {@code listener} runs during and after each change of a document, where the simulator runs steps of other threads. */
+    public void setChangeListener(Runnable listener) {
+        changeListener = listener;
     }
 
     /** Returns a keyspace that shares no cache entry with an earlier one. */
@@ -156,6 +170,10 @@ public final class BufferedStore {
                 position.bytes().length);
     }
 
+    public BufferedRows rows() {
+        return rows;
+    }
+
     public void putMetadata(byte[] key, byte[] value) {
         add(new PutMetadata(key, value), value.length);
     }
@@ -175,6 +193,11 @@ public final class BufferedStore {
     public void runBeforeSubmit(Runnable task) {
         openBatch.beforeSubmit.add(task);
         submitTask.request();
+    }
+
+    /** Runs {@code task} once the store has written the open batch. */
+    void runAfterOpenBatch(Runnable task) {
+        openBatch.afterWrite.add(task);
     }
 
     /** Submits the open batch if it is large. The caller is between two log entries. */
@@ -201,13 +224,13 @@ public final class BufferedStore {
         }
     }
 
-    /** Like {@link #runAfterWrites}, but runs {@code task} earlier if the limit of unwritten bytes is raised. */
+    /** Runs {@code task} once the oldest unwritten batch is written or the limit of unwritten bytes is raised, which may be at once. */
     public void awaitCapacity(Runnable task) {
         submit();
         if (unwrittenBatches.isEmpty()) {
             task.run();
         } else {
-            unwrittenBatches.getLast().capacityWaiters.add(task);
+            unwrittenBatches.getFirst().capacityWaiters.add(task);
         }
     }
 
@@ -250,6 +273,11 @@ public final class BufferedStore {
         return store.listDictionaries();
     }
 
+    /** Any thread may call it, and {@link #listDictionaries} too. */
+    public DictionarySet getDictionarySet() {
+        return store.getDictionarySet();
+    }
+
     public void trainDictionary(Consumer<Optional<CompressionDictionary>> callback) {
         store.trainDictionary(callback);
     }
@@ -280,31 +308,52 @@ public final class BufferedStore {
 
     /** Returns the results of scans inside one root if the cache holds all that they need. */
     public @Nullable List<ScanResult> scanCache(Keyspace keyspace, long rootHash, List<Scan> scans) {
-        return cache.scan(keyspace, rootHash, scans);
+        return scanCache(keyspace, rootHash, scans, true);
     }
 
-    /** Runs scans inside one root against the store, and caches what they read. They yield nothing if they meet damage. */
+    /** Without {@code allowsCompressed}, compressed documents count as a miss, whose fill replaces them for all later reads. */
+    public @Nullable List<ScanResult> scanCache(
+            Keyspace keyspace, long rootHash, List<Scan> scans, boolean allowsCompressed) {
+        return cache.scan(keyspace, rootHash, scans, allowsCompressed ? store.getDictionarySet() : DictionarySet.EMPTY);
+    }
+
+    /**
+     * Runs scans inside one root against the store, and caches what they read. They yield nothing if they meet damage.
+     *
+     * @param keepsCompression whether to cache and return {@link CompressedDocuments}. A suspended scan is then repeated without.
+     */
     public void scanRoot(
             Keyspace keyspace,
             long rootHash,
             List<Scan> scans,
             ScanLimit limit,
             int stepCount,
+            boolean keepsCompression,
             Consumer<Optional<ScanOutcome>> callback) {
-        Consumer<PackedRoot> cacheFiller = cache.startFill(keyspace, rootHash);
-        readRoots(
-                keyspace.keyPrefix(),
-                new long[] {rootHash},
-                DamagedDataException.catchIn(view -> {
-                    List<KnownInterval> knownIntervals = new ArrayList<>();
-                    ScanOutcome outcome =
-                            ScanExecutor.runSlice(view, keyspace.keyPrefix(), scans, limit, stepCount, knownIntervals);
-                    return new CacheFill(outcome, RootEditor.packIntervals(knownIntervals));
-                }),
-                fill -> {
-                    cacheFiller.accept(fill.map(CacheFill::known).orElse(PackedRoot.EMPTY));
-                    callback.accept(fill.map(CacheFill::outcome));
-                });
+        store.readVersioned(createRootScan(keyspace, rootHash, scans, limit, stepCount, keepsCompression), outcome -> {
+            if (keepsCompression && outcome.isEmpty()) {
+                scanRoot(keyspace, rootHash, scans, limit, stepCount, /* keepsCompression= */ false, callback);
+            } else {
+                callback.accept(outcome);
+            }
+        });
+        submitIfOverlayIsLarge(rootHash);
+    }
+
+    /**
+     * Like {@link #scanRoot}, but without the event loop: {@code callback} runs on a reader thread.
+     *
+     * @param keepsCompression whether to cache and return {@link CompressedDocuments}. A suspended scan then yields nothing.
+     */
+    public void scanRootDetached(
+            Keyspace keyspace,
+            long rootHash,
+            List<Scan> scans,
+            ScanLimit limit,
+            int stepCount,
+            boolean keepsCompression,
+            Consumer<Optional<ScanOutcome>> callback) {
+        store.readDetached(createRootScan(keyspace, rootHash, scans, limit, stepCount, keepsCompression), callback);
     }
 
     /**
@@ -312,15 +361,18 @@ public final class BufferedStore {
      * {@code rootHashes}, and perhaps later changes.
      */
     public <T> void readRoots(int keyPrefix, long[] rootHashes, Function<StoreView, T> task, Consumer<T> callback) {
-        List<RootChanges> changes = new ArrayList<>(0);
-        openBatch.collectChanges(rootHashes, changes);
-        boolean isOverlayLarge = changes.stream().anyMatch(root -> root.count() > MAX_OVERLAY_CHANGES);
-        unwrittenBatches.reversed().forEach(batch -> batch.collectChanges(rootHashes, changes));
-        store.readVersioned(
-                (view, batchCount) -> task.apply(OverlayView.create(view, batchCount, keyPrefix, changes)), callback);
-        if (isOverlayLarge) {
-            submit();
-        }
+        store.readVersioned(addOverlay(keyPrefix, rootHashes, task), callback);
+        submitIfOverlayIsLarge(rootHashes);
+    }
+
+    /**
+     * Prepares to cache documents of one root that a following {@link #readRoots} finds. The result takes them, once and on any thread.
+     */
+    public Consumer<List<StoredDocument>> startDocumentFill(Keyspace keyspace, long rootHash) {
+        Consumer<PackedRoot> cacheFiller = cache.startFill(keyspace, rootHash);
+        return documents -> cacheFiller.accept(RootEditor.packIntervals(documents.stream()
+                .map(document -> new KnownInterval(Interval.ofDocument(document.position()), List.of(document)))
+                .toList()));
     }
 
     /** Runs {@code task} at low priority on a view of exactly the changes so far. */
@@ -339,8 +391,70 @@ public final class BufferedStore {
         long rootHash = position.getRootHash();
         openBatch.changesByRootHash.put(
                 rootHash, RootChanges.append(openBatch.changesByRootHash.get(rootHash), openBatch.number, operation));
+        changeListener.run();
+        // After the overlay, so that a concurrent fill finds the change in at least one of the two.
         cache.apply(keyspace, rootHash, operation);
+        changeListener.run();
         add(operation, byteCount + CHANGE_OVERHEAD_BYTES);
+    }
+
+    /** A change that the fill does not record is already in the overlay, so the fill must start first. */
+    private DocumentStore.VersionedRead<Optional<ScanOutcome>> createRootScan(
+            Keyspace keyspace,
+            long rootHash,
+            List<Scan> scans,
+            ScanLimit limit,
+            int stepCount,
+            boolean keepsCompression) {
+        Consumer<PackedRoot> cacheFiller = cache.startFill(keyspace, rootHash);
+        DocumentStore.VersionedRead<Optional<ScanOutcome>> read =
+                addOverlay(keyspace.keyPrefix(), new long[] {rootHash}, overlay -> {
+                    List<KnownInterval> knownIntervals = new ArrayList<>();
+                    Optional<ScanOutcome> outcome = DamagedDataException.catchIn(view -> ScanExecutor.runSlice(
+                                    view, keyspace.keyPrefix(), scans, limit, stepCount, knownIntervals))
+                            .apply(overlay);
+                    cacheFiller.accept(outcome.isEmpty() ? PackedRoot.EMPTY : RootEditor.packIntervals(knownIntervals));
+                    return outcome;
+                });
+        return keepsCompression && !Scan.hasSelection(scans)
+                ? (view, batchCount) ->
+                        read.run(new CompressedView(view), batchCount).flatMap(this::wrapCompressedResults)
+                : read;
+    }
+
+    /** It runs while the view is open, which keeps the store from deleting a dictionary of the results. */
+    private Optional<ScanOutcome> wrapCompressedResults(ScanOutcome outcome) {
+        DictionarySet dictionaries = store.getDictionarySet();
+        return switch (outcome) {
+            case ScanOutcome.Results(List<ScanResult> results) ->
+                Optional.of(new ScanOutcome.Results(CompressedDocuments.mapDocuments(
+                        results, documents -> CompressedDocuments.wrapIfCompressed(documents, dictionaries))));
+            case ScanOutcome.TooLarge _ -> Optional.of(outcome);
+            case ScanOutcome.Suspended _ -> Optional.empty();
+        };
+    }
+
+    private <T> DocumentStore.VersionedRead<T> addOverlay(
+            int keyPrefix, long[] rootHashes, Function<StoreView, T> task) {
+        List<RootChanges> changes = new ArrayList<>(0);
+        for (Batch batch : overlayBatches) {
+            batch.collectChanges(rootHashes, changes);
+        }
+        return (view, batchCount) -> task.apply(OverlayView.create(view, batchCount, keyPrefix, changes));
+    }
+
+    private void submitIfOverlayIsLarge(long... rootHashes) {
+        List<RootChanges> changes = new ArrayList<>(0);
+        openBatch.collectChanges(rootHashes, changes);
+        if (changes.stream().anyMatch(root -> root.count() > MAX_OVERLAY_CHANGES)) {
+            submit();
+        }
+    }
+
+    private void publishBatches() {
+        List<Batch> batches = new ArrayList<>(unwrittenBatches);
+        batches.add(openBatch);
+        overlayBatches = List.copyOf(batches.reversed());
     }
 
     private void submitUnlessBusy() {
@@ -365,8 +479,10 @@ public final class BufferedStore {
             lastProgressNanos = scheduler.getNanos();
         }
         unwrittenBatches.addLast(batch);
+        publishBatches();
         store.write(batch.operations, () -> {
             unwrittenBatches.removeFirst();
+            publishBatches();
             lastProgressNanos = scheduler.getNanos();
             unwrittenBytes -= batch.byteCount;
             batch.afterWrite.forEach(Runnable::run);

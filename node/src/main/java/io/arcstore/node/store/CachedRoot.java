@@ -1,8 +1,5 @@
 package io.arcstore.node.store;
 
-import io.arcstore.protocol.Scan;
-import io.arcstore.protocol.ScanResult;
-import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CachedRoot {
     static final int MAX_ROOT_BYTES = 256 << 10;
-    private static final int MAX_REPLY_BYTES = 2 * MAX_ROOT_BYTES;
-    private static final int MAX_PREFETCH_BYTES = 20 << 10;
+
     private static final int ROOT_OVERHEAD_BYTES = 120;
     private static final int CHANGE_OVERHEAD_BYTES = 128;
 
@@ -46,6 +42,12 @@ final class CachedRoot {
     static final class Fill {
         private final List<StoreOperation.DocumentChange> laterChanges = new ArrayList<>(0);
 
+        private void recordChange(StoreOperation.DocumentChange change) {
+            if (!isAbandoned()) {
+                laterChanges.add(change);
+            }
+        }
+
         private boolean isAbandoned() {
             return laterChanges.size() > MAX_UNREAD_CHANGES;
         }
@@ -63,37 +65,19 @@ final class CachedRoot {
         return ROOT_OVERHEAD_BYTES + packedBytes.length + queuedBytes;
     }
 
-    /** Returns the results of {@code scans}, or null if they are large or depend on positions outside the cached intervals. */
-    @Nullable
-    List<ScanResult> runScans(List<Scan> scans) {
+    /** Returns the content with every change so far. */
+    PackedRoot readContent() {
         unreadChangeCount = 0;
-        if (queuedChanges != null || scans.size() > 1) {
-            prefetchBytes(MAX_PREFETCH_BYTES);
-        }
         if (queuedChanges != null) {
+            prefetchBytes(PackedRoot.MAX_PREFETCH_BYTES);
             finishEdit(startEdit());
         }
-
-        PackedRoot packed = new PackedRoot(packedBytes);
-        List<ScanResult> results = new ArrayList<>(scans.size());
-        for (Scan scan : scans) {
-            ScanResult result = packed.runScan(scan);
-            if (result == null) {
-                return null;
-            }
-            results.add(result);
-        }
-        // Overlapping scans repeat documents, and only a read of the store reserves memory for its reply.
-        boolean isLarge = (long) scans.size() * packedBytes.length > MAX_REPLY_BYTES
-                && ReplyBytes.sumResults(results) > MAX_REPLY_BYTES;
-        return isLarge ? null : results;
+        return new PackedRoot(packedBytes);
     }
 
     void applyChange(StoreOperation.DocumentChange change) {
         for (Fill fill : pendingFills) {
-            if (!fill.isAbandoned()) {
-                fill.laterChanges.add(change);
-            }
+            fill.recordChange(change);
         }
         if (maxPackedBytes == 0) {
             return;

@@ -14,7 +14,16 @@ public enum MetadataKind {
     /** The descriptor of a replica that a salvage has frozen. */
     FROZEN_REPLICA(5),
     /** The first topology of each cluster whose creation a node without a cluster is prepared for. */
-    PREPARED_TOPOLOGY(10);
+    PREPARED_TOPOLOGY(10),
+    /** The evidence that the disks of the cluster are old copies, at (0, 0). */
+    HISTORY_EVIDENCE(11),
+    /** The epoch at which arcs of this node have recovered without the controller, at (0, 0). */
+    PROVISIONAL_EPOCH(12),
+    /** The owners with which a replica must be reconciled, after the rollback of a peer. */
+    REPLICA_DISPUTE(14),
+
+    /** An intent or a commit row, by its id. */
+    TRANSACTION_ROW(20);
 
     final byte prefix;
 

@@ -5,6 +5,7 @@ import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.storage.api.DocumentCursor;
+import io.arcstore.storage.api.RowSource;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreOperation.DeleteDocument;
 import io.arcstore.storage.api.StoreOperation.DeleteInterval;
@@ -81,6 +82,12 @@ final class OverlayView implements StoreView {
     @Override
     public @Nullable Interval findDamagedInterval(int intervalKeyPrefix, Interval interval) {
         return stored.findDamagedInterval(intervalKeyPrefix, interval);
+    }
+
+    /** Returns the written rows. Only {@link BufferedRows#captureRows} adds the unwritten ones. */
+    @Override
+    public RowSource getRowSource() {
+        return stored.getRowSource();
     }
 
     private void checkKeyPrefix(int requestedKeyPrefix) {

@@ -1,6 +1,5 @@
 package io.arcstore.node.store;
 
-import io.arcstore.model.StoredDocument;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
@@ -26,11 +25,10 @@ public sealed interface ScanOutcome {
      * The scans have used up their steps.
      *
      * @param results those of the scans that have ended
-     * @param selectedDocuments what the next scan has selected so far
+     * @param partialResult what the next scan has selected so far
      * @param remainingScans the rest of that scan, then the later ones
      * @param byteCount the reply bytes of all these documents
      */
-    record Suspended(
-            List<ScanResult> results, List<StoredDocument> selectedDocuments, List<Scan> remainingScans, long byteCount)
+    record Suspended(List<ScanResult> results, ScanResult partialResult, List<Scan> remainingScans, long byteCount)
             implements ScanOutcome {}
 }

@@ -1,6 +1,5 @@
 package io.arcstore.node.store;
 
-import io.arcstore.model.Interval;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
@@ -15,71 +14,91 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Runs scans that skip many documents, in slices of one snapshot. Each slice goes to the end of the store's low-priority queue,
+ * Runs scans that pass many keys, in slices of one snapshot. Each slice goes to the end of the store's low-priority queue,
  * so long scans share that thread with each other and with migrations, and hold no thread that pages need.
  */
 public final class SlicedScan {
     private final StoreSnapshot snapshot;
     private final int keyPrefix;
     private final int sliceStepCount;
+    private final int concurrency;
     private final BooleanSupplier isAbandoned;
-    private final BooleanSupplier isSkipTimeoutExpired;
     private final Consumer<Optional<ScanOutcome>> callback;
     private final List<ScanResult> results = new ArrayList<>();
 
     /** What the earlier slices have selected for the scan that is under way. */
     private List<StoredDocument> selectedDocuments = new ArrayList<>();
 
+    private int selectedCount;
     private long byteCount;
 
     /**
      * Takes ownership of {@code snapshot}. {@code callback} gets nothing after damage, and {@link ScanOutcome.Suspended} if
-     * {@code isAbandoned} held after a slice. Once {@code isSkipTimeoutExpired} holds, the unfinished scans share one last slice,
-     * and each that uses up its share ends with a {@link ScanResult.Suspension}.
+     * {@code isAbandoned} held after a slice. A count runs {@code concurrency} slices at once, which count as one.
      */
     public SlicedScan(
             StoreSnapshot snapshot,
             int keyPrefix,
             int sliceStepCount,
+            int concurrency,
             BooleanSupplier isAbandoned,
-            BooleanSupplier isSkipTimeoutExpired,
             Consumer<Optional<ScanOutcome>> callback) {
         this.snapshot = snapshot;
         this.keyPrefix = keyPrefix;
         this.sliceStepCount = sliceStepCount;
+        this.concurrency = concurrency;
         this.isAbandoned = isAbandoned;
-        this.isSkipTimeoutExpired = isSkipTimeoutExpired;
         this.callback = callback;
     }
 
-    public void runScans(List<Scan> scans, ScanLimit limit) {
-        runSlice(scans, limit, false);
-    }
-
-    private void runSlice(List<Scan> scans, ScanLimit limit, boolean isLast) {
+    /**
+     * Runs at most {@code sliceCount} slices. The unfinished scans share the last one, and each that uses up its share ends with a
+     * {@link ScanResult.Suspension}.
+     */
+    public void runScans(List<Scan> scans, ScanLimit limit, int sliceCount) {
         ScanLimit remaining = subtractBytes(limit, byteCount);
         snapshot.read(
-                DamagedDataException.catchIn(view -> isLast
+                DamagedDataException.catchIn(view -> sliceCount <= 1
                         ? runLastSlice(view, scans, remaining)
-                        : ScanExecutor.runSlice(view, keyPrefix, scans, remaining, sliceStepCount)),
+                        : ScanExecutor.runLongSlice(view, keyPrefix, scans, remaining, sliceStepCount)),
                 outcome -> {
                     if (outcome.orElse(null) instanceof ScanOutcome.Suspended slice && !isAbandoned.getAsBoolean()) {
-                        addResults(slice.results());
-                        selectedDocuments.addAll(slice.selectedDocuments());
+                        addResults(slice.results(), scans);
+                        addPart(slice.partialResult());
                         byteCount += slice.byteCount();
-                        runSlice(slice.remainingScans(), limit, isSkipTimeoutExpired.getAsBoolean());
+                        continueScans(slice.remainingScans(), limit, sliceCount - 1);
                     } else {
                         snapshot.close();
-                        callback.accept(outcome.map(this::includeEarlierSlices));
+                        callback.accept(outcome.map(last -> includeEarlierSlices(last, scans)));
                     }
                 });
+    }
+
+    private void continueScans(List<Scan> scans, ScanLimit limit, int sliceCount) {
+        if (concurrency == 1 || sliceCount <= 1 || !ParallelCount.supportsScan(scans.getFirst())) {
+            runScans(scans, limit, sliceCount);
+            return;
+        }
+        Consumer<Optional<ParallelCount.Result>> onCounted = outcome -> {
+            if (outcome.isEmpty()) {
+                snapshot.close();
+                callback.accept(Optional.empty());
+                return;
+            }
+            selectedCount += outcome.get().count();
+            List<Scan> remainingScans = new ArrayList<>(scans);
+            remainingScans.set(0, outcome.get().remainingScan());
+            runScans(remainingScans, limit, outcome.get().remainingSliceCount() / concurrency);
+        };
+        new ParallelCount(snapshot, keyPrefix, scans.getFirst(), sliceStepCount, concurrency, isAbandoned, onCounted)
+                .start((sliceCount - 1) * concurrency);
     }
 
     private ScanOutcome runLastSlice(StoreView view, List<Scan> scans, ScanLimit limit) {
         List<ScanResult> lastResults = new ArrayList<>();
         long lastByteCount = 0;
         for (Scan scan : scans) {
-            ScanOutcome outcome = ScanExecutor.runSlice(
+            ScanOutcome outcome = ScanExecutor.runLongSlice(
                     view, keyPrefix, List.of(scan), subtractBytes(limit, lastByteCount), sliceStepCount / scans.size());
             lastByteCount += outcome.byteCount();
             switch (outcome) {
@@ -99,17 +118,20 @@ public final class SlicedScan {
 
     private static ScanResult createSuspendedResult(ScanOutcome.Suspended suspended) {
         Scan remainder = suspended.remainingScans().getFirst();
-        Interval interval = remainder.interval();
-        ScanResult.Suspension suspension = interval.isEmpty()
-                ? null
-                : new ScanResult.Suspension(remainder.isDescending() ? interval.end() : interval.start());
-        return new ScanResult(suspended.selectedDocuments(), suspension != null, suspension);
+        ScanResult.Suspension suspension = remainder.interval().isEmpty() ? null : suspendAtStart(remainder);
+        ScanResult part = suspended.partialResult();
+        return new ScanResult(part.documents(), suspension != null, suspension, part.count());
     }
 
-    private ScanOutcome includeEarlierSlices(ScanOutcome last) {
+    private static ScanResult.Suspension suspendAtStart(Scan scan) {
+        return new ScanResult.Suspension(
+                scan.isDescending() ? scan.interval().end() : scan.interval().start());
+    }
+
+    private ScanOutcome includeEarlierSlices(ScanOutcome last, List<Scan> scans) {
         return switch (last) {
             case ScanOutcome.Results(List<ScanResult> lastResults) -> {
-                addResults(lastResults);
+                addResults(lastResults, scans);
                 yield new ScanOutcome.Results(results);
             }
             case ScanOutcome.TooLarge(long minBytes) -> new ScanOutcome.TooLarge(byteCount + minBytes);
@@ -117,11 +139,25 @@ public final class SlicedScan {
         };
     }
 
-    private void addResults(List<ScanResult> sliceResults) {
-        for (ScanResult result : sliceResults) {
-            selectedDocuments.addAll(result.documents());
-            results.add(new ScanResult(selectedDocuments, result.hasMore(), result.suspension()));
+    /** {@code sliceResults} are those of the first of {@code scans}. */
+    private void addResults(List<ScanResult> sliceResults, List<Scan> scans) {
+        for (int index = 0; index < sliceResults.size(); index++) {
+            ScanResult result = sliceResults.get(index);
+            // Earlier slices have reached the limit of a count, so this one has no last position to report.
+            boolean endsAtStart = selectedCount > 0 && result.hasMore() && result.suspension() == null;
+            addPart(result);
+            results.add(new ScanResult(
+                    selectedDocuments,
+                    result.hasMore(),
+                    endsAtStart ? suspendAtStart(scans.get(index)) : result.suspension(),
+                    selectedCount));
             selectedDocuments = new ArrayList<>();
+            selectedCount = 0;
         }
+    }
+
+    private void addPart(ScanResult part) {
+        selectedDocuments.addAll(part.documents());
+        selectedCount += part.count();
     }
 }

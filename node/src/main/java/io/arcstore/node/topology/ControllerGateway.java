@@ -18,17 +18,22 @@ import io.arcstore.node.replica.ErrorResponses;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.raft.Entry;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Runs the controller, the status reporter and the relays on a node, and routes the requests for the controller. */
 public final class ControllerGateway implements ControllerHost {
+    /** A follower usually learns of the commit of an epoch within this time of its push. */
+    private static final long COMMIT_NOTICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final TopologyService topologyService;
@@ -36,6 +41,7 @@ public final class ControllerGateway implements ControllerHost {
     private final Supplier<Response.NodeStatus> statusSupplier;
     private final ErrorResponses errorResponses;
     private final ControllerStore store;
+    private final DeferredTask epochPreservation;
     private final ReportRelay reportRelay;
     private final StatusRelay statusRelay;
     private final Controller controller;
@@ -54,6 +60,8 @@ public final class ControllerGateway implements ControllerHost {
         this.statusSupplier = statusSupplier;
         this.errorResponses = new ErrorResponses(context, replicas);
         this.store = new ControllerStore(context, replicas, topologyService);
+        this.epochPreservation =
+                new DeferredTask(context.scheduler(), COMMIT_NOTICE_NANOS, store::preserveCommittedEpochs);
         this.reportRelay = new ReportRelay(this);
         this.statusRelay = new StatusRelay(this);
         this.controller = new Controller(this, statusRelay);
@@ -71,10 +79,16 @@ public final class ControllerGateway implements ControllerHost {
     /** Starts once the node has a topology. */
     public void start() {
         context.topology().addListener(_ -> statusRelay.onTopologyChanged());
+        context.topology().addListener(_ -> {
+            if (replicas.find(Arc.CONTROLLER_ID) != null) {
+                epochPreservation.request();
+            }
+        });
         reporter.start();
     }
 
     public void runMaintenance() {
+        store.preserveCommittedEpochs();
         store.loadIfLeading();
         controller.startIfLeading();
     }
@@ -141,6 +155,10 @@ public final class ControllerGateway implements ControllerHost {
     @Override
     public MemberTree getTree() {
         return topologyService.getTree();
+    }
+
+    public int countZoneOutages() {
+        return controller.countZoneOutages();
     }
 
     @Override

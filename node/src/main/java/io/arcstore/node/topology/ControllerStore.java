@@ -3,6 +3,7 @@ package io.arcstore.node.topology;
 import io.arcstore.controller.ControllerHost;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterState;
+import io.arcstore.model.Feature;
 import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
@@ -12,7 +13,6 @@ import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.core.TopologyCache;
 import io.arcstore.node.replica.ArcReplica;
-import io.arcstore.node.replica.RecoveryCommands;
 import io.arcstore.node.replica.ReplicaRegistry;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
@@ -22,6 +22,7 @@ import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.wire.Codec;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftHost;
 import io.arcstore.raft.RaftLog;
@@ -30,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,10 @@ public final class ControllerStore {
 
     private long loadCount;
     private boolean isLoaded;
+    private boolean isPublishing;
+
+    /** The last epoch whose commit is logged, or 0 until this process has seen the first, which comes from its disk. */
+    private long persistedEpoch;
 
     public ControllerStore(NodeContext context, ReplicaRegistry replicas, TopologyService topologyService) {
         this.topologyService = topologyService;
@@ -67,16 +73,60 @@ public final class ControllerStore {
 
     /** Returns the highest epoch in the state or the log of a {@code replica} of the controller. */
     static long getLoggedEpoch(ArcReplica replica) {
-        ArcStateMachine machine = Objects.requireNonNull(replica.findMachine());
+        ArcStateMachine machine = replica.findMachine();
+        return listUnappliedWrites(replica).stream()
+                .mapToLong(write -> write.id().sequence())
+                .reduce(machine == null ? 0 : machine.getLastVersion(), Math::max);
+    }
+
+    /** Returns the rows of the epochs after {@code baseEpoch} that a {@code replica} of the controller has logged and not applied. */
+    static List<Placement> listLoggedPlacements(ArcReplica replica, long baseEpoch) {
+        return listUnappliedWrites(replica).stream()
+                .filter(write -> write.id().sequence() > baseEpoch)
+                .flatMap(write -> write.mutations().stream())
+                .filter(put -> !put.position().equals(HEADER_POSITION))
+                .map(put -> Codec.of(Placement.class).decode(put.json()))
+                .toList();
+    }
+
+    /** The sequence in the id of each write is its epoch. */
+    private static List<Request.Write> listUnappliedWrites(ArcReplica replica) {
+        ArcStateMachine machine = replica.findMachine();
         RaftLog log = replica.getRaft().getLog();
-        long epoch = machine.getLastVersion();
-        for (long index = machine.getAppliedIndex() + 1; index <= log.getLastIndex(); index++) {
+        List<Request.Write> writes = new ArrayList<>();
+        long appliedIndex = machine == null ? log.getBaseIndex() : machine.getAppliedIndex();
+        for (long index = appliedIndex + 1; index <= log.getLastIndex(); index++) {
             byte[] command = log.getEntry(index).command();
             if (command.length > 0 && Command.CODEC.decode(command) instanceof Command.ApplyWrite apply) {
-                epoch = Math.max(epoch, apply.write().id().sequence());
+                writes.add(apply.write());
             }
         }
-        return epoch;
+        return writes;
+    }
+
+    /**
+     * Keeps the committed epochs available through a power cut, after which the other members may lack those since their last flush.
+     * An owner stores its commit index, and publishes what it has applied while the controller waits for another one.
+     */
+    void preserveCommittedEpochs() {
+        ArcReplica replica = replicas.find(Arc.CONTROLLER_ID);
+        ArcStateMachine machine = replica == null ? null : replica.findMachine();
+        if (replica == null || machine == null || !context.topology().isEnabled(Feature.PROVISIONAL_RECOVERY)) {
+            return;
+        }
+        if (persistedEpoch != 0 && machine.getLastVersion() > persistedEpoch) {
+            replica.getRaft().persistAfter(replica.getRaft().getLog().getLastIndex());
+        }
+        persistedEpoch = machine.getLastVersion();
+        if (!isPublishing
+                && machine.getLastVersion() > context.topology().get().getEpoch()
+                && !replica.getRaft().getAwaitedNodes().isEmpty()) {
+            isPublishing = true;
+            readTopology(whole -> {
+                isPublishing = false;
+                whole.ifPresent(topologyService::onUpdate);
+            });
+        }
     }
 
     /** See {@link ControllerHost#getControllerTerm}. */
@@ -100,6 +150,18 @@ public final class ControllerStore {
         loadedMachine = machine;
         isLoaded = false;
         long load = ++loadCount;
+        readTopology(whole -> {
+            if (whole.isPresent()) {
+                context.topology().adopt(whole.get());
+                recordRecovery(replica, machine, whole.get().epoch(), load);
+            } else {
+                finishLoad(load, false);
+            }
+        });
+    }
+
+    /** Yields the applied topology, or nothing if its documents are damaged. */
+    private void readTopology(Consumer<Optional<TopologyDelta>> callback) {
         List<Scan> scans = List.of(Scan.ofInterval(Arc.CONTROLLER_EXTENT.interval()));
         context.store()
                 .readSnapshot(
@@ -110,14 +172,7 @@ public final class ControllerStore {
                             return TopologyCache.decodeTopology(
                                     documents.stream().map(StoredDocument::json).toList());
                         }),
-                        whole -> {
-                            if (whole.isPresent()) {
-                                context.topology().adopt(whole.get());
-                                recordRecovery(replica, machine, whole.get().epoch(), load);
-                            } else {
-                                finishLoad(load, false);
-                            }
-                        });
+                        callback);
     }
 
     /** See {@link ControllerHost#commit}. */
@@ -160,7 +215,10 @@ public final class ControllerStore {
                         ? guard.computeOverrideTimeMillis()
                         : context.scheduler().getWallClockMillis(),
                 guard.isOverridden(),
-                listRecordableForkIds());
+                topologyService.getHistoryGuard().getSupersededForks().listUnrecordedIds(),
+                guard.isOverridden() && context.topology().isEnabled(Feature.LOST_NODES)
+                        ? replicas.getLostNodes()
+                        : List.of());
         ClusterState cluster = current.getCluster().withRecovery(recovery);
         long nextEpoch = cluster.updatedEpoch();
         TopologyDelta delta =
@@ -177,14 +235,11 @@ public final class ControllerStore {
 
     private boolean hasUnrecordedDecision() {
         return topologyService.getHistoryGuard().isOverridden()
-                || !listRecordableForkIds().isEmpty();
-    }
-
-    /** Until the finalization, the superseded forks are only in memory. */
-    private List<Long> listRecordableForkIds() {
-        return RecoveryCommands.isEnabled(context)
-                ? topologyService.getHistoryGuard().getSupersededForks().listUnrecordedIds()
-                : List.of();
+                || !topologyService
+                        .getHistoryGuard()
+                        .getSupersededForks()
+                        .listUnrecordedIds()
+                        .isEmpty();
     }
 
     /** After a failure, the next maintenance loads again. */

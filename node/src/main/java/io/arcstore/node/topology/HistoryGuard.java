@@ -5,39 +5,33 @@ import io.arcstore.model.ClusterState;
 import io.arcstore.model.History;
 import io.arcstore.model.HistoryConflicts;
 import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.core.NodeContext;
+import io.arcstore.node.replica.ArcReplica;
+import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.SignedPosition;
 import io.arcstore.protocol.StalenessEvidence;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the evidence from outside the disks that they are old copies. Such evidence keeps the controller from recovering
  * after a restart of all its owners. A rival history also stops the node from serving; see {@link HistoryConflicts}.
+ * The evidence is {@linkplain StoredEvidence stored}, so only an override or a proof ends it.
  */
 public final class HistoryGuard {
-    private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** An election that has given up during the poll is repeated within this time. */
-    private static final long STATUS_NANOS_PER_REPLICA = TimeUnit.MILLISECONDS.toNanos(1);
-
-    private static final long CLEARANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-    /** Exceeds the 3 s within which a running cluster contacts a silent member, plus the time to connect. */
-    private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long OVERRIDE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -47,18 +41,32 @@ public final class HistoryGuard {
     /** A node that is behind a client for less than this is only waiting for the push of an epoch. */
     private static final long REPORT_CHECK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Exceeds the usual delay of the push of an epoch. */
+    private static final long CONTINUATION_FLUSH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long ANNOUNCEMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long PROVISIONAL_END_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     /** An override skips no higher epoch, which only an invented report can have and which could make later epochs overflow. */
     private static final long MAX_SKIPPED_EPOCH = 1L << 48;
 
     private final NodeContext context;
     private final SupersededForks supersededForks;
+    private final ProvisionalHistory provisionalHistory;
     private final Consumer<Runnable> topologyConfirmer;
     private final DeferredTask reportCheck;
+    private final DeferredTask continuationFlush;
+    private final DeferredTask lostWriteAnnouncement;
+    private final DeferredTask provisionalEndRetry;
     private Consumer<Topology> rivalListener = _ -> {};
     private List<String> silentSeeds = List.of();
 
+    /** Seeds that are no member's address, but have answered for this history, such as a load balancer. */
+    private List<String> aliasSeeds = List.of();
+
     /** The longest continuation of this history that a client has reported. */
-    private History reportedHistory = new History(0, List.of());
+    private volatile Request.@Nullable ReportHistory continuationReport;
 
     /** A history that may be the valid one instead of that of this node. */
     private @Nullable History rivalHistory;
@@ -68,31 +76,67 @@ public final class HistoryGuard {
 
     private History.@Nullable Recovery overrideBeforeRival;
 
+    /** A write that its arc is verified to have lost. */
+    private @Nullable SignedPosition lostWrite;
+
+    /** Whether there is a {@link #rivalHistory} or a {@link #lostWrite}. */
+    private volatile boolean isSuperseded;
+
     private Request.@Nullable ReportHistory signedReport;
+
+    /** The epoch of the last report that has stopped a provisional history, and that the other members were sent. */
+    private long forwardedEpoch;
+
     private long lastRivalAnswerNanos;
-    private boolean isPolling;
-    private boolean isContactWaitRequired;
-    private Runnable onCleared = () -> {};
-    private long clearanceEndNanos;
     private long overrideEndNanos;
 
-    /** The highest epoch in any evidence that an operator has overridden in this process. */
+    /** The highest epoch in any evidence that an operator has overridden. */
     private long overriddenEpoch;
 
     /** {@code topologyConfirmer} runs a task once this node has every epoch that the controller had committed before. */
     public HistoryGuard(NodeContext context, Consumer<Runnable> topologyConfirmer) {
         this.topologyConfirmer = topologyConfirmer;
         this.reportCheck = new DeferredTask(context.scheduler(), REPORT_CHECK_DELAY_NANOS, this::checkReport);
+        this.continuationFlush =
+                new DeferredTask(context.scheduler(), CONTINUATION_FLUSH_DELAY_NANOS, this::flushContinuation);
+        this.lostWriteAnnouncement =
+                new DeferredTask(context.scheduler(), ANNOUNCEMENT_INTERVAL_NANOS, this::announceLostWrite);
+        this.provisionalEndRetry = new DeferredTask(
+                context.scheduler(), PROVISIONAL_END_INTERVAL_NANOS, this::requestEndOfProvisionalHistory);
         this.context = context;
-        this.supersededForks = new SupersededForks(context, this::clearResolvedRival);
-        this.clearanceEndNanos = context.getNanos();
-        this.overrideEndNanos = clearanceEndNanos;
+        this.supersededForks = new SupersededForks(context, this::onForkAdded);
+        this.provisionalHistory = new ProvisionalHistory(context.store(), context.topology());
+        this.overrideEndNanos = context.getNanos();
         context.topology().addListener(this::onTopologyChanged);
     }
 
-    /** {@code listener} gets the topology of each history that is proven to supersede that of this node. */
+    /** Restores the evidence of earlier processes. The node has loaded its topology, and has taken no input. */
+    void load(StoredMetadata metadata) {
+        provisionalHistory.load(metadata);
+        requestEndOfProvisionalHistory();
+        StoredEvidence.load(metadata).ifPresent(stored -> {
+            continuationReport = stored.continuationReport();
+            rivalHistory = stored.rivalHistory();
+            rivalTopology = stored.rivalTopology() == null ? null : Topology.create(stored.rivalTopology());
+            overrideBeforeRival = stored.overrideBeforeRival();
+            overriddenEpoch = stored.overriddenEpoch();
+            lostWrite = stored.lostWrite();
+            aliasSeeds = stored.aliasSeeds();
+            isSuperseded = rivalHistory != null || lostWrite != null;
+            lostWriteAnnouncement.request();
+            // A rival that still runs needs this long to reach the new process, and an override would discard its data.
+            lastRivalAnswerNanos = context.getNanos();
+            supersededForks.addRecoveryIds(stored.supersededIds());
+            resolveEvidence();
+        });
+    }
+
+    /** {@code listener} gets the topology of each history that is proven to supersede that of this node, a stored one included. */
     public void setRivalListener(Consumer<Topology> listener) {
         rivalListener = listener;
+        if (isRivalProven()) {
+            listener.accept(Objects.requireNonNull(rivalTopology));
+        }
     }
 
     /** Sets the configured seeds that are no current or former members, and have not answered since the start of the process. */
@@ -100,9 +144,16 @@ public final class HistoryGuard {
         silentSeeds = addresses;
     }
 
-    /** Makes the first recovery of a controller with one owner wait for members that the stored topology may lack. */
-    public void requireContactWait() {
-        isContactWaitRequired = true;
+    /** Returns whether this disk has known {@code seed}, whose silence then does not suggest a later history. */
+    public boolean isAliasSeed(String seed) {
+        return aliasSeeds.contains(seed);
+    }
+
+    public void addAliasSeed(String seed) {
+        if (!isAliasSeed(seed)) {
+            aliasSeeds = Stream.concat(aliasSeeds.stream(), Stream.of(seed)).toList();
+            storeEvidence();
+        }
     }
 
     /** Returns whether a node with a rival history has recently sent its topology. No override is accepted then. */
@@ -110,8 +161,47 @@ public final class HistoryGuard {
         return rivalTopology != null && context.getNanos() - lastRivalAnswerNanos < RIVAL_SILENCE_NANOS;
     }
 
+    /** Returns whether the node must serve no document. Any thread may call it. */
     public boolean isSuperseded() {
-        return rivalHistory != null;
+        return isSuperseded || provisionalHistory.lacksEpoch(getReportedEpoch());
+    }
+
+    /** See {@link io.arcstore.protocol.SignedHistory#provisionalEpoch}. Any thread may call it. */
+    public long getProvisionalEpoch() {
+        return provisionalHistory.getEpoch();
+    }
+
+    ProvisionalHistory getProvisionalHistory() {
+        return provisionalHistory;
+    }
+
+    /**
+     * Returns whether this node may adopt {@code delta}, which applies to its topology. If that shows its provisional history to be a
+     * fork, the node stops serving and keeps its replicas, which the topology could delete.
+     */
+    boolean admitTopology(TopologyDelta delta, List<ArcReplica> replicas) {
+        if (!provisionalHistory.lacksEpoch(delta.epoch())) {
+            return true;
+        }
+        Topology later = context.topology().get().apply(delta);
+        if (rivalHistory == null && provisionalHistory.isContradictedBy(later, replicas)) {
+            setRival(later.getHistory(), null);
+        }
+        return rivalHistory == null;
+    }
+
+    /** See {@link ProvisionalHistory#begin}. */
+    void beginProvisionalHistory(long epoch, Runnable onDurable) {
+        provisionalHistory.begin(epoch, onDurable);
+        provisionalEndRetry.request();
+    }
+
+    /** It is repeated, because a confirmation can fail or precede a late join, and no further epoch may follow. */
+    private void requestEndOfProvisionalHistory() {
+        if (provisionalHistory.getEpoch() != 0) {
+            topologyConfirmer.accept(provisionalHistory::end);
+            provisionalEndRetry.request();
+        }
     }
 
     /** Returns whether this node may give up its stores. */
@@ -131,6 +221,9 @@ public final class HistoryGuard {
         if (rivalTopology == null) {
             rivalHistory = null;
         }
+        continuationReport = null;
+        provisionalHistory.end();
+        storeEvidence();
         context.log().forgetLaterEpoch();
         overrideEndNanos = context.getNanos() + OVERRIDE_NANOS;
     }
@@ -144,11 +237,16 @@ public final class HistoryGuard {
     private long computeOverriddenEpoch() {
         return LongStream.of(
                         overriddenEpoch,
-                        reportedHistory.epoch(),
+                        getReportedEpoch(),
                         rivalHistory == null ? 0 : rivalHistory.epoch(),
                         context.log().getLaterEpoch())
                 .filter(epoch -> epoch <= MAX_SKIPPED_EPOCH)
                 .reduce(0, Math::max);
+    }
+
+    private long getReportedEpoch() {
+        Request.ReportHistory report = continuationReport;
+        return report == null ? 0 : report.history().epoch();
     }
 
     SupersededForks getSupersededForks() {
@@ -159,7 +257,18 @@ public final class HistoryGuard {
         overrideEndNanos = context.getNanos();
     }
 
-    public void onReport(Request.ReportHistory report) {
+    /** The sender of a superseded history stops repeating its report at the answer, so that waits for the disk. */
+    public void onReport(Request.ReportHistory report, Consumer<Response> responder) {
+        acceptReport(report);
+        Runnable answer = () -> responder.accept(new Response.Done());
+        if (report.isSuperseded()) {
+            context.store().flush(answer);
+        } else {
+            answer.run();
+        }
+    }
+
+    private void acceptReport(Request.ReportHistory report) {
         Topology own = context.topology().get();
         History history = report.history();
         if (!report.clusterId().equals(own.getClusterId())) {
@@ -175,12 +284,31 @@ public final class HistoryGuard {
         }
         if (rivalHistory == null && HistoryConflicts.isDisputedByReport(own, history)) {
             yieldToReport(report);
-        } else if (history.epoch() > reportedHistory.epoch() && !history.divergesFrom(own.getHistory())) {
-            reportedHistory = history;
+        } else if (history.epoch() > getReportedEpoch() && isAhead(history)) {
+            continuationReport = report;
+            // A node is often behind a client for a moment, which does not justify a flush.
+            createStoredEvidence().saveTo(context.store());
+            continuationFlush.request();
         }
         if (rivalHistory == null && report.signature() != null && isAhead(history)) {
             signedReport = report;
             reportCheck.request();
+        }
+    }
+
+    private void flushContinuation() {
+        if (continuationReport != null) {
+            context.store().flush(() -> {});
+        }
+    }
+
+    /** The controller may have recovered without asking this node, and the client may be gone. */
+    private void resolveContinuation() {
+        Request.ReportHistory report = continuationReport;
+        if (report != null && !isAhead(report.history())) {
+            continuationReport = null;
+            createStoredEvidence().saveTo(context.store());
+            acceptReport(report);
         }
     }
 
@@ -189,6 +317,11 @@ public final class HistoryGuard {
         Request.ReportHistory report = Objects.requireNonNull(signedReport);
         if (!isAhead(report.history())) {
             return;
+        }
+        if (provisionalHistory.lacksEpoch(report.history().epoch())
+                && report.history().epoch() > forwardedEpoch) {
+            forwardedEpoch = report.history().epoch();
+            sendToOtherMembers(report);
         }
         topologyConfirmer.accept(() -> {
             if (rivalHistory == null && isAhead(report.history()) && !isOverridden()) {
@@ -203,13 +336,60 @@ public final class HistoryGuard {
     }
 
     private void yieldToReport(Request.ReportHistory report) {
-        setRivalHistory(report.history());
-        listOtherMemberIds().forEach(nodeId -> context.calls().call(nodeId, report, POLL_TIMEOUT_NANOS, _ -> {}));
+        setRival(report.history(), null);
+        sendToOtherMembers(report);
     }
 
-    private void setRivalHistory(History history) {
+    private void setRival(History history, @Nullable Topology topology) {
         rivalHistory = history;
+        rivalTopology = topology;
         overrideBeforeRival = context.topology().get().getCluster().findLastOverride();
+        storeEvidence();
+    }
+
+    /** Follows each change of {@link #rivalHistory} and {@link #lostWrite}. */
+    private void storeEvidence() {
+        isSuperseded = rivalHistory != null || lostWrite != null;
+        createStoredEvidence().saveTo(context.store());
+        context.store().flush(() -> {});
+    }
+
+    private StoredEvidence createStoredEvidence() {
+        return new StoredEvidence(
+                continuationReport,
+                rivalHistory,
+                rivalTopology == null ? null : rivalTopology.getDeltaSince(0),
+                overrideBeforeRival,
+                overriddenEpoch,
+                supersededForks.listUnrecordedIds(),
+                lostWrite,
+                aliasSeeds);
+    }
+
+    /** Stops this node until the topology records an override. */
+    void onLostWrite(SignedPosition write) {
+        if (lostWrite == null && write.isBindingFor(context.topology().get().getHistory())) {
+            lostWrite = write;
+            storeEvidence();
+            announceLostWrite();
+        }
+    }
+
+    /** The owners of the arc repeat it for members that were down. */
+    private void announceLostWrite() {
+        if (lostWrite == null) {
+            return;
+        }
+        Placement placement =
+                context.topology().get().findPlacement(lostWrite.position().arcId());
+        if (placement == null || placement.getInvolvedNodes().contains(context.nodeId())) {
+            sendToOtherMembers(new Request.ReportPosition(lostWrite, /* isVerified= */ true));
+        }
+        lostWriteAnnouncement.request();
+    }
+
+    private void sendToOtherMembers(Request report) {
+        listOtherMemberIds().forEach(nodeId -> context.calls().call(nodeId, report, REPORT_TIMEOUT_NANOS, _ -> {}));
     }
 
     /** Takes the topology of a peer that runs on a divergent history. */
@@ -240,8 +420,7 @@ public final class HistoryGuard {
                         != rivalTopology.getPlacement(Arc.CONTROLLER_ID).arc().moveEpoch();
         boolean isNewlyProven = (!wasProven || hasNewOwners) && HistoryConflicts.isSuperseded(own, other);
         if (rivalTopology == null || hasNewOwners || isNewlyProven) {
-            setRivalHistory(other.getHistory());
-            rivalTopology = other;
+            setRival(other.getHistory(), other);
             PeerMessage update = new PeerMessage.TopologyUpdate(other.getDeltaSince(0));
             listOtherMemberIds().forEach(nodeId -> context.outbox().sendLarge(nodeId, update));
         }
@@ -257,94 +436,13 @@ public final class HistoryGuard {
         int unknownAddressCount =
                 cluster.removedNodeIds().size() - cluster.removedAddresses().size();
         return new StalenessEvidence(
-                reportedHistory.divergesFrom(own.getHistory()) ? 0 : reportedHistory.epoch(),
+                getReportedEpoch(),
                 silentSeeds.size() > unknownAddressCount ? silentSeeds : List.of(),
                 rivalHistory == null ? 0 : rivalHistory.epoch(),
                 context.log().getLaterEpoch(),
-                isRivalAnswering());
-    }
-
-    /**
-     * Runs {@code task} if no member that answers has evidence or a higher epoch. It replaces an earlier task that still waits.
-     *
-     * @param loggedEpoch the highest epoch on the disk of this node, applied or not
-     */
-    public void clearRecovery(long loggedEpoch, Runnable task) {
-        if (isOverridden()
-                || (context.getNanos() - clearanceEndNanos < 0
-                        && collectEvidence().describeAgainst(loggedEpoch).isEmpty())) {
-            context.scheduler().defer(task);
-            return;
-        }
-        onCleared = task;
-        if (isPolling) {
-            return;
-        }
-        isPolling = true;
-        List<String> ownerIds =
-                context.topology().get().getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes();
-        if (isContactWaitRequired && ownerIds.size() == 1) {
-            isContactWaitRequired = false;
-            context.scheduler().schedule(CONTACT_TIMEOUT_NANOS, () -> startPoll(loggedEpoch));
-        } else {
-            startPoll(loggedEpoch);
-        }
-    }
-
-    private void startPoll(long loggedEpoch) {
-        List<String> memberIds = context.topology().get().getCluster().members().stream()
-                .map(Member::id)
-                .toList();
-        // The second round has what clients have reported while the first waited for silent members.
-        collectStatuses(
-                memberIds,
-                first -> collectStatuses(List.copyOf(first.keySet()), second -> finishPoll(second, loggedEpoch)));
-    }
-
-    /** Yields the status of each node that answers, by its id. */
-    private void collectStatuses(List<String> nodeIds, Consumer<Map<String, Response.NodeStatus>> callback) {
-        Map<String, Response.NodeStatus> statuses = new TreeMap<>();
-        Set<String> pendingIds = new HashSet<>(nodeIds);
-        if (nodeIds.isEmpty()) {
-            callback.accept(statuses);
-        }
-        for (String nodeId : nodeIds) {
-            context.calls().call(nodeId, new Request.GetNodeStatus(), computeStatusTimeoutNanos(), response -> {
-                if (response instanceof Response.NodeStatus status) {
-                    statuses.put(nodeId, status);
-                }
-                pendingIds.remove(nodeId);
-                if (pendingIds.isEmpty()) {
-                    callback.accept(statuses);
-                }
-            });
-        }
-    }
-
-    /** A status lists every replica of its node, and waits behind the elections of all of them. */
-    private long computeStatusTimeoutNanos() {
-        Topology topology = context.topology().get();
-        long replicasPerNode = (long) topology.getPlacements().size()
-                * topology.getSettings().replicationFactor()
-                / topology.getCluster().members().size();
-        return Math.max(POLL_TIMEOUT_NANOS, replicasPerNode * STATUS_NANOS_PER_REPLICA);
-    }
-
-    private void finishPoll(Map<String, Response.NodeStatus> statuses, long loggedEpoch) {
-        isPolling = false;
-        Topology own = context.topology().get();
-        List<String> ownerIds = own.getPlacement(Arc.CONTROLLER_ID).getInvolvedNodes();
-        boolean isClear = statuses.keySet().containsAll(ownerIds)
-                && statuses.values().stream()
-                        .allMatch(status -> status.epoch() <= own.getEpoch()
-                                && (status.stalenessEvidence() == null
-                                        || status.stalenessEvidence()
-                                                .describeAgainst(loggedEpoch)
-                                                .isEmpty()));
-        if (isClear) {
-            clearanceEndNanos = context.getNanos() + CLEARANCE_NANOS;
-            onCleared.run();
-        }
+                isRivalAnswering(),
+                lostWrite == null ? 0 : lostWrite.position().arcId(),
+                provisionalHistory.getEpoch());
     }
 
     private void onTopologyChanged(TopologyDelta delta) {
@@ -357,6 +455,22 @@ public final class HistoryGuard {
             endOverride();
             context.log().forgetLaterEpoch();
         }
+        resolveEvidence();
+        requestEndOfProvisionalHistory();
+    }
+
+    private void resolveEvidence() {
+        clearResolvedRival();
+        resolveContinuation();
+        if (lostWrite != null
+                && !lostWrite.isBindingFor(context.topology().get().getHistory())) {
+            lostWrite = null;
+            storeEvidence();
+        }
+    }
+
+    private void onForkAdded() {
+        storeEvidence();
         clearResolvedRival();
     }
 
@@ -372,6 +486,7 @@ public final class HistoryGuard {
                 || !Objects.equals(overrideBeforeRival, topology.getCluster().findLastOverride())) {
             rivalHistory = null;
             rivalTopology = null;
+            storeEvidence();
         }
     }
 

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 
 /**
  * The forks that the history of this node is proven to supersede, each by the id of its first recovery. The proof needs the topology
- * of the fork, which is gone once its nodes have quarantined their stores. So the members keep the result in memory until the
+ * of the fork, which is gone once its nodes have quarantined their stores. So the members store the result until the
  * controller has recorded it in {@link History.Recovery#supersededIds}.
  */
 final class SupersededForks {

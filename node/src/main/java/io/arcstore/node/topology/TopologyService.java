@@ -5,6 +5,8 @@ import io.arcstore.controller.MemberTree;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterState;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Feature;
+import io.arcstore.model.History;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
@@ -12,16 +14,19 @@ import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.replica.ReplicaEnvironment;
 import io.arcstore.node.replica.ReplicaRegistry;
+import io.arcstore.node.store.StoredMetadata;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.DeferredTask;
 import io.arcstore.protocol.PeerFrame;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.PeerMessage.TopologyQuery;
 import io.arcstore.protocol.PeerMessage.TopologyUpdate;
+import io.arcstore.protocol.RecoveryRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.EncodedList;
+import io.arcstore.raft.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,12 +54,22 @@ public final class TopologyService {
     /** An election that asked for a confirmation has long given up after this many attempts. */
     private static final int MAX_CONFIRM_ATTEMPTS = 20;
 
+    /** A controller whose owners all run recovers within this time. */
+    private static final long PROVISIONAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final NodeContext context;
     private final ReplicaRegistry replicas;
     private final HistoryGuard historyGuard;
+    private final RecoveryPoll recoveryPoll;
+    private final ControllerWitness controllerWitness;
     private final DeferredTask confirmTask;
     private List<Confirmation> confirmations = new ArrayList<>();
+    private Consumer<Topology> declaredLostListener = _ -> {};
     private boolean isConfirming;
+
+    /** When a confirmation first failed after the last one that succeeded. */
+    private @Nullable Long firstFailureNanos;
+
     private long nextQueryNanos;
     private long nextWholeQueryNanos;
     private @Nullable String controllerHint;
@@ -62,7 +77,9 @@ public final class TopologyService {
     private @Nullable MemberTree tree;
     private long treeEpoch;
 
-    private record Confirmation(Runnable onCurrent, int attemptCount) {}
+    /** {@code election} is null if only the controller's leader can confirm. */
+    private record Confirmation(
+            Runnable onCurrent, int attemptCount, ProvisionalRecovery.@Nullable Election election) {}
 
     public TopologyService(NodeContext context, ReplicaRegistry replicas) {
         this.context = context;
@@ -70,7 +87,20 @@ public final class TopologyService {
         this.confirmTask = new DeferredTask(context.scheduler(), 0, this::startConfirmation);
         this.nextQueryNanos = context.getNanos();
         this.nextWholeQueryNanos = nextQueryNanos;
-        this.historyGuard = new HistoryGuard(context, this::requestConfirmation);
+        this.historyGuard = new HistoryGuard(context, onCurrent -> requestConfirmation(onCurrent, null));
+        this.recoveryPoll = new RecoveryPoll(context.scheduler(), context.topology(), context.calls(), historyGuard);
+        this.controllerWitness = new ControllerWitness(context.scheduler(), context.topology(), replicas, recoveryPoll);
+    }
+
+    /** Starts from a stored topology, which may be an old copy. */
+    public void loadEvidence(StoredMetadata metadata) {
+        recoveryPoll.requireContactWait();
+        historyGuard.load(metadata);
+    }
+
+    /** {@code listener} gets a topology that declares this node lost, before the node adopts it. It can throw to stop the node. */
+    public void setDeclaredLostListener(Consumer<Topology> listener) {
+        declaredLostListener = listener;
     }
 
     public HistoryGuard getHistoryGuard() {
@@ -82,7 +112,7 @@ public final class TopologyService {
      * The two then exchange only their whole topologies, which shows which is the case.
      */
     public boolean admitFrame(String peerId, PeerFrame frame) {
-        if (context.topology().get().getHistory().isConsistentWith(frame.epoch(), frame.recoveryId())) {
+        if (isOnOwnHistory(frame)) {
             return true;
         }
         for (PeerMessage message : frame.messages()) {
@@ -93,12 +123,17 @@ public final class TopologyService {
                 onUnadmittedUpdate(peerId, frame, update);
             }
         }
-        boolean isAdmitted = context.topology().get().getHistory().isConsistentWith(frame.epoch(), frame.recoveryId());
+        boolean isAdmitted = isOnOwnHistory(frame);
         if (!isAdmitted && context.getNanos() - nextWholeQueryNanos >= 0) {
             nextWholeQueryNanos = context.getNanos() + QUERY_INTERVAL_NANOS;
             context.outbox().send(peerId, new TopologyQuery(0));
         }
         return isAdmitted;
+    }
+
+    private boolean isOnOwnHistory(PeerFrame frame) {
+        return context.topology().get().getHistory().isConsistentWith(frame.epoch(), frame.recoveryId())
+                && !historyGuard.getProvisionalHistory().lacksEpoch(frame.epoch());
     }
 
     /** Fetches the missing epochs from a peer that is ahead. */
@@ -134,6 +169,15 @@ public final class TopologyService {
             historyGuard.onDivergentTopology(Topology.create(delta));
         }
         boolean isNew = context.topology().get().canApply(delta);
+        if (isNew && !historyGuard.admitTopology(delta, replicas.getAll())) {
+            return;
+        }
+        if (isNew
+                && delta.cluster() != null
+                && new History(delta.epoch(), delta.cluster().recoveries())
+                        .declaresLostAfter(context.topology().get().getEpoch(), context.nodeId())) {
+            declaredLostListener.accept(context.topology().get().apply(delta));
+        }
         context.topology().adopt(delta);
         if (isNew && delta.epoch() - delta.baseEpoch() <= MAX_RELAYED_EPOCHS) {
             sendUpdate(getTree().listChildren(context.nodeId()), delta);
@@ -158,17 +202,42 @@ public final class TopologyService {
     }
 
     /** See {@link ReplicaEnvironment#confirmTopology}. One call to the controller serves all who asked before it. */
-    public void confirmTopology(long arcId, Runnable onCurrent) {
+    public void confirmTopology(long arcId, List<String> voterIds, Runnable onCurrent) {
+        ArcReplica replica = Objects.requireNonNull(replicas.find(arcId));
         if (arcId == Arc.CONTROLLER_ID) { // There is no higher authority. Former owners do not vote, because their own
             // topology excludes them.
-            historyGuard.clearRecovery(
-                    Math.max(
-                            context.topology().get().getEpoch(),
-                            ControllerStore.getLoggedEpoch(Objects.requireNonNull(replicas.find(arcId)))),
+            recoveryPoll.clearRecovery(
+                    Math.max(context.topology().get().getEpoch(), ControllerStore.getLoggedEpoch(replica)),
+                    voterIds,
                     onCurrent);
             return;
         }
-        requestConfirmation(onCurrent);
+        Membership membership =
+                Objects.requireNonNull(replica.getRaft().getLog().getMembership());
+        requestConfirmation(onCurrent, new ProvisionalRecovery.Election(arcId, membership, voterIds, onCurrent));
+    }
+
+    public void onRecoveryRequest(RecoveryRequest request, Consumer<Response> responder) {
+        switch (request) {
+            case RecoveryRequest.DescribeControllerLog describe ->
+                responder.accept(controllerWitness.describeLog(describe.baseEpoch()));
+            case RecoveryRequest.JoinRecovery join -> joinRecovery(join, responder);
+        }
+    }
+
+    /** This node may have started after the poll of the members, so it checks its own evidence. */
+    private void joinRecovery(RecoveryRequest.JoinRecovery join, Consumer<Response> responder) {
+        Response result = new Response.TopologyResult(context.topology().get().getDeltaSince(join.epoch()));
+        if (context.topology().get().getEpoch() != join.epoch()) {
+            responder.accept(result);
+        } else if (historyGuard.collectEvidence().getRequiredEpoch() > join.loggedEpoch()) {
+            responder.accept(Response.ErrorResponse.of(
+                    ErrorCode.UNAVAILABLE, "node " + context.nodeId() + " has evidence of old disks"));
+        } else if (join.isProvisional()) {
+            historyGuard.beginProvisionalHistory(join.loggedEpoch(), () -> responder.accept(result));
+        } else {
+            responder.accept(result);
+        }
     }
 
     private void onUnadmittedUpdate(String peerId, PeerFrame frame, TopologyUpdate update) {
@@ -184,8 +253,8 @@ public final class TopologyService {
         onUpdate(delta);
     }
 
-    private void requestConfirmation(Runnable onCurrent) {
-        confirmations.add(new Confirmation(onCurrent, 0));
+    private void requestConfirmation(Runnable onCurrent, ProvisionalRecovery.@Nullable Election election) {
+        confirmations.add(new Confirmation(onCurrent, 0, election));
         confirmTask.request();
     }
 
@@ -257,16 +326,32 @@ public final class TopologyService {
                 CONFIRM_TIMEOUT_NANOS,
                 response -> {
                     if (response instanceof Response.TopologyResult) {
+                        firstFailureNanos = null;
                         started.forEach(confirmation -> confirmation.onCurrent().run());
                         endConfirmation();
                     } else {
+                        recoverProvisionally(started);
                         started.stream()
                                 .filter(failed -> failed.attemptCount() < MAX_CONFIRM_ATTEMPTS)
                                 .forEach(failed -> confirmations.add(
-                                        new Confirmation(failed.onCurrent(), failed.attemptCount() + 1)));
+                                        new Confirmation(failed.onCurrent(), failed.attemptCount() + 1, null)));
                         context.scheduler().schedule(CONFIRM_RETRY_NANOS, this::endConfirmation);
                     }
                 });
+    }
+
+    private void recoverProvisionally(List<Confirmation> failed) {
+        if (firstFailureNanos == null) {
+            firstFailureNanos = context.getNanos();
+        }
+        if (context.getNanos() - firstFailureNanos >= PROVISIONAL_DELAY_NANOS
+                && context.topology().isEnabled(Feature.PROVISIONAL_RECOVERY)) {
+            List<ProvisionalRecovery.Election> elections = failed.stream()
+                    .map(Confirmation::election)
+                    .filter(Objects::nonNull)
+                    .toList();
+            new ProvisionalRecovery(context.topology(), context.calls(), this::onUpdate, elections).start();
+        }
     }
 
     private void endConfirmation() {

@@ -64,6 +64,7 @@ public final class SharedLog {
     private boolean isRestartMemoryAttached;
     private boolean isBehindWatermark;
     private boolean hasOnlyCopy;
+    private boolean isRefusingEntries;
     private @Nullable AppendEnded lastReplayedAppend;
     private long lastReadAddress = -1;
     private @Nullable LogSlice lastReadSlice;
@@ -252,7 +253,16 @@ public final class SharedLog {
      * follower drops appends. Nothing else bounds them, because the other replicas commit without this node.
      */
     public boolean isOverCapacity() {
-        return appendedBytes - syncedBytes > maxUnsyncedBytes;
+        return isRefusingEntries || appendedBytes - syncedBytes > maxUnsyncedBytes;
+    }
+
+    /** While {@code isRefusing}, the log counts as over its capacity and as stalled, so the other owners continue without this node. */
+    public void setRefusingEntries(boolean isRefusing) {
+        isRefusingEntries = isRefusing;
+    }
+
+    public boolean isRefusingEntries() {
+        return isRefusingEntries;
     }
 
     /** Returns the size of the records that were replayed or synced. */
@@ -265,7 +275,7 @@ public final class SharedLog {
     }
 
     public boolean isStalled() {
-        return getPendingSyncNanos() > STALL_NANOS;
+        return isRefusingEntries || getPendingSyncNanos() > STALL_NANOS;
     }
 
     /** Returns the longest time that an append has taken since the previous call, or is still taking. */

@@ -1,7 +1,6 @@
 package io.arcstore.node.wal;
 
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.LogSlice;
@@ -21,8 +20,7 @@ public sealed interface WalRecord {
             long incarnationId,
             long term,
             LogPosition lostEnd,
-            @OptionalField(1) @Since(5) boolean isOldCopy)
-            implements WalRecord {}
+            @OptionalField(1) boolean isOldCopy) implements WalRecord {}
 
     @Tag(3)
     record EntriesAppended(ReplicaId id, LogSlice slice) implements WalRecord {}
@@ -44,9 +42,9 @@ public sealed interface WalRecord {
     record AppendEnded(
             long nonce,
             long sequence,
-            @OptionalField(1) @Since(5) long laterEpoch,
-            @OptionalField(2) @Since(5) long lineageId,
-            @OptionalField(3) @Since(6) List<LineageObservation> observations)
+            @OptionalField(1) long laterEpoch,
+            @OptionalField(2) long lineageId,
+            @OptionalField(3) List<LineageObservation> observations)
             implements WalRecord {}
 
     /** The last admitted process of one lineage of a peer, and the last append that it has synced. */

@@ -5,6 +5,8 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.write.Operation;
+import io.arcstore.protocol.write.Statement;
 import java.util.List;
 
 /** An arc refuses mutations that add data while one of its reachable owners is full. */
@@ -12,23 +14,31 @@ public final class DiskAdmission {
     private DiskAdmission() {}
 
     public static boolean addsData(List<Mutation> mutations) {
-        for (int index = 0; index < mutations.size(); index++) {
-            if (mutations.get(index).json().length > 0 && !isExistenceCheckOfDelete(mutations, index)) {
+        return insertsData(Mutation.toStatements(mutations));
+    }
+
+    public static boolean insertsData(List<Statement> statements) {
+        for (int index = 0; index < statements.size(); index++) {
+            Operation operation = statements.get(index).operation();
+            if (operation.isWrite()
+                    && !(operation instanceof Operation.Delete)
+                    && !isExistenceCheckOfDelete(statements, index)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** No condition requires just existence, so a delete that needs it follows an empty patch, such as "0" or "{}". */
-    private static boolean isExistenceCheckOfDelete(List<Mutation> mutations, int index) {
-        Mutation patch = mutations.get(index);
-        return patch.kind() == Mutation.Kind.PATCH
-                && patch.json().length <= "{}".length()
-                && index + 1 < mutations.size()
-                && List.of(Mutation.Kind.DELETE, Mutation.Kind.DELETE_SUBTREE)
-                        .contains(mutations.get(index + 1).kind())
-                && mutations.get(index + 1).position().equals(patch.position());
+    /** A mutation cannot require just existence, so a delete that needs it follows an empty patch, such as "0" or "{}". */
+    private static boolean isExistenceCheckOfDelete(List<Statement> statements, int index) {
+        return statements.get(index).operation() instanceof Operation.Patch patch
+                && patch.mergePatch().length <= "{}".length()
+                && index + 1 < statements.size()
+                && statements.get(index + 1).operation() instanceof Operation.Delete
+                && statements
+                        .get(index + 1)
+                        .position()
+                        .equals(statements.get(index).position());
     }
 
     /** Only an owner of {@code arc} knows the disks of the other owners. */

@@ -6,9 +6,11 @@ import io.arcstore.node.core.ByteSemaphore;
 import io.arcstore.node.read.ArcScanner;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.WorkingSet;
+import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.Scheduler;
+import io.arcstore.protocol.write.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +24,7 @@ import java.util.function.LongConsumer;
  * Holds back the writes that carry or patch large documents. They wait here and not in the log, where they would delay the
  * writes of all other roots of their arc, and the pages that depend on those.
  */
-final class WritePacer {
+public final class WritePacer {
     /** Of the writes that one node leads. It also applies those of other leaders. */
     private static final long BYTES_PER_SECOND = 8 << 20;
 
@@ -45,6 +47,11 @@ final class WritePacer {
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private static final long LARGE_SIZE_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** What a write and each of its operations cost the event loops, in bytes of documents. */
+    private static final int WRITE_OVERHEAD_BYTES = 4 << 10;
+
+    private static final int OPERATION_OVERHEAD_BYTES = 256;
 
     private final Scheduler scheduler;
     private final ArcScanner scanner;
@@ -80,6 +87,11 @@ final class WritePacer {
         this.pacer = new BulkPacer(scheduler, scanner.getPageActivity(), BYTES_PER_SECOND);
     }
 
+    /** Returns the charge of a write of a restore, which waits here however small it is. */
+    static long countRestoreBytes(Request.Write write, int operationCount) {
+        return write.countBytes() + WRITE_OVERHEAD_BYTES + (long) OPERATION_OVERHEAD_BYTES * operationCount;
+    }
+
     /**
      * Runs {@code task} in its turn, or {@code onTimeout} if that comes too late for {@code arrival}. Once {@code isObsolete}
      * holds, {@code task} only answers, and runs without a charge, which would delay the next attempt of the same write.
@@ -98,10 +110,11 @@ final class WritePacer {
 
     /**
      * The same for a small write that reads {@code byteCount} bytes of documents. No budget of the log sees that cost, so only a
-     * few are in progress, also without pages. {@code task} gets the action to run when the write has been answered.
+     * few are in progress, also without pages. {@code task} gets the action to run when the write has been answered. Once
+     * {@code isExempt} holds, it does not wait for the rate of bytes.
      */
-    void submitLargeEvaluation(
-            long byteCount, Arrival arrival, BooleanSupplier isObsolete, Consumer<Runnable> task, Runnable onTimeout) {
+    public void submitLargeEvaluation(
+            long byteCount, Arrival arrival, BooleanSupplier isExempt, Consumer<Runnable> task, Runnable onTimeout) {
         evaluations.acquire(byteCount, () -> {
             Evaluation evaluation = new Evaluation(byteCount);
             Runnable onExpired = () -> {
@@ -115,7 +128,7 @@ final class WritePacer {
             submitLargeWrite(
                     byteCount / READ_BYTES_PER_CHARGED_BYTE,
                     arrival,
-                    isObsolete,
+                    isExempt,
                     () -> {
                         scheduler.schedule(EVALUATION_TIMEOUT_NANOS, evaluation::release);
                         task.accept(evaluation::release);
@@ -124,8 +137,15 @@ final class WritePacer {
         });
     }
 
+    /** Returns whether {@code statements} belong to a large write, whose charge on its arrival covers reading {@code byteCount} bytes. */
+    static boolean isEvaluationCharged(List<Statement> statements, long byteCount) {
+        long argumentBytes =
+                statements.stream().mapToLong(Statement::countArgumentBytes).sum();
+        return argumentBytes > Math.max(WriteValidator.MAX_ON_LOOP_BYTES, byteCount / READ_BYTES_PER_CHARGED_BYTE);
+    }
+
     /** Tries to cache what {@code scans} select, and yields a lower bound of its size. */
-    void readDependencies(ArcStateMachine machine, Position root, List<Scan> scans, LongConsumer callback) {
+    public void readDependencies(ArcStateMachine machine, Position root, List<Scan> scans, LongConsumer callback) {
         DependencyRead read = dependencyReads.computeIfAbsent(scans, _ -> new DependencyRead());
         if (read.byteCount > 0) {
             callback.accept(read.byteCount);

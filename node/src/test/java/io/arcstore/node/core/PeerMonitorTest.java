@@ -38,7 +38,7 @@ class PeerMonitorTest {
     }
 
     private void receiveHeartbeat(boolean isReceiving) {
-        Heartbeat heartbeat = new Heartbeat(false, isReceiving, NodeHealth.HEALTHY, 0, null, null);
+        Heartbeat heartbeat = new Heartbeat(false, isReceiving, NodeHealth.HEALTHY, 0, null, null, null);
         monitor.onFrame("n2", new PeerFrame("cluster", 1, 1, List.of(heartbeat), 0, PeerFrame.NO_TIME));
         monitor.onHeartbeat("n2", heartbeat);
     }

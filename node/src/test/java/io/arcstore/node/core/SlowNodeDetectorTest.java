@@ -66,6 +66,28 @@ class SlowNodeDetectorTest {
                 .isFalse();
     }
 
+    @Test
+    void burstsOfOneSecondAmongNoisyPeersAreIgnored() {
+        createNodes(12);
+        runRounds(30, (_, _) -> 5, _ -> 12);
+
+        for (int node : List.of(0, 1, 2)) {
+            assertThat(runRounds(10, (sender, _) -> sender == node ? 30 : 5, other -> other == node ? 45 : 12))
+                    .isFalse();
+            assertThat(runRounds(25, (_, _) -> 5, _ -> 12)).isFalse();
+        }
+    }
+
+    @Test
+    void lastingDelayAmongNoisyPeersIsDetectedWithinFourSeconds() {
+        createNodes(12);
+        runRounds(30, (_, _) -> 5, _ -> 12);
+
+        runRounds(40, (sender, _) -> sender == 1 ? 25 : 5, _ -> 12);
+
+        assertThat(getSlowNodes()).containsExactly(1);
+    }
+
     private void createNodes(int nodeCount) {
         for (int node = 0; node < nodeCount; node++) {
             detectors.add(new SlowNodeDetector());

@@ -31,7 +31,6 @@ class MutationSaverTest {
             .map(path -> PositionCodec.encode(Coordinate.parse("users/1/" + path), RootDepths.DEFAULT))
             .toList();
 
-    /** The order is that of "Saved files" in docs/damage.md. */
     @Test
     void deletesThenPutsThenPatchesHaveTheEffectOfTheLog() throws IOException {
         Random random = new Random(1);
@@ -46,7 +45,9 @@ class MutationSaverTest {
             RecordedFiles files = new RecordedFiles();
 
             new MutationSaver(files, 1, 1, MutationSaver.Source.OWN_LOG, List.of(new Extent(Interval.ALL, null)), false)
-                    .saveEarlierMutations(log);
+                    .saveEarlierMutations(log.stream()
+                            .map(mutation -> new LoggedMutation(mutation, SavedFiles.Origin.ofEntry(1, 1, 1, 0)))
+                            .toList());
 
             List<Mutation> replay = new ArrayList<>(files.listMutations("edits", "delete"));
             replay.addAll(files.listMutations("writes", "document"));
@@ -94,22 +95,12 @@ class MutationSaverTest {
         }
 
         @Override
-        public void writePendingFile(String name, LineSource source) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public boolean hasFile(String name) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
         public void keepPendingFiles(UnaryOperator<String> renamer) {
             throw new UnsupportedOperationException();
         }
 
         @Override
-        public void deletePendingFiles(Predicate<String> nameFilter) {
+        public void deleteFiles(boolean isPending, Predicate<String> nameFilter) {
             throw new UnsupportedOperationException();
         }
 

@@ -11,8 +11,9 @@ class MigrationThrottleTest {
     private static final long CHUNK_BYTES = 64 << 10;
 
     private long nanos;
+    private boolean isDraining;
     private long limit = 256 << 20;
-    private final MigrationThrottle throttle = new MigrationThrottle(() -> nanos, () -> limit);
+    private final MigrationThrottle throttle = new MigrationThrottle(() -> nanos, () -> limit, () -> isDraining);
     private final ReadLatencyMonitor monitor = new ReadLatencyMonitor(() -> nanos);
 
     @Test
@@ -22,6 +23,14 @@ class MigrationThrottleTest {
 
         measureRate(true);
         assertThat(measureRate(true)).isCloseTo(limit / 12, withinPercentage(2));
+    }
+
+    @Test
+    void slowReadsDoNotLowerTheRateDuringADrain() {
+        isDraining = true;
+        measureRate(true);
+
+        assertThat(measureRate(true)).isCloseTo(limit, withinPercentage(2));
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.storage.api.DocumentCursor;
+import io.arcstore.storage.api.RowSource;
 import io.arcstore.storage.api.StoreView;
 import java.util.NavigableMap;
 import java.util.TreeSet;
@@ -51,5 +52,10 @@ record MapView(NavigableMap<Position, StoredDocument> documents) implements Stor
             @Override
             public void close() {}
         };
+    }
+
+    @Override
+    public RowSource getRowSource() {
+        throw new UnsupportedOperationException("the view holds no rows");
     }
 }

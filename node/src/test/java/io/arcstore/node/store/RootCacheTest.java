@@ -1,16 +1,24 @@
 package io.arcstore.node.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.ZstdCompressCtx;
 import io.arcstore.model.Coordinate;
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.compression.CompressedJson;
+import io.arcstore.model.compression.Decompressor;
+import io.arcstore.model.compression.DictionarySet;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.Selection;
 import io.arcstore.protocol.wire.Codec;
+import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -56,7 +64,9 @@ class RootCacheTest {
                 if (!pendingFills.isEmpty() && random.nextInt(3) == 0) {
                     pendingFills.remove(random.nextInt(pendingFills.size())).run();
                 }
-                List<ScanResult> cached = random.nextBoolean() ? cache.scan(KEYSPACE, ROOT_HASH, List.of(scan)) : null;
+                List<ScanResult> cached = random.nextBoolean()
+                        ? cache.scan(KEYSPACE, ROOT_HASH, List.of(scan), DictionarySet.EMPTY)
+                        : null;
                 if (cached != null) {
                     hitCount += cached.getFirst().documents().isEmpty() ? 0 : 1;
                     assertThat(CODEC.encode(cached.getFirst()))
@@ -83,7 +93,7 @@ class RootCacheTest {
             Collections.shuffle(steps, random);
             steps.forEach(Runnable::run);
 
-            List<ScanResult> cached = cache.scan(KEYSPACE, ROOT_HASH, List.of(scan));
+            List<ScanResult> cached = cache.scan(KEYSPACE, ROOT_HASH, List.of(scan), DictionarySet.EMPTY);
             if (cached != null) {
                 hitCount += cached.getFirst().documents().isEmpty() ? 0 : 1;
                 assertThat(CODEC.encode(cached.getFirst()))
@@ -102,11 +112,47 @@ class RootCacheTest {
 
         for (int orderId = 20; orderId < 5000; orderId++) {
             putDocument(encodePath("/" + orderId));
-            List<StoredDocument> page =
-                    cache.scan(KEYSPACE, ROOT_HASH, List.of(scan)).getFirst().documents();
+            List<StoredDocument> page = cache.scan(KEYSPACE, ROOT_HASH, List.of(scan), DictionarySet.EMPTY)
+                    .getFirst()
+                    .documents();
             assertThat(page).hasSize(10);
             assertThat(page.getFirst().version()).isEqualTo(lastVersion);
         }
+    }
+
+    @Test
+    void compressedDocumentIsAHitOnlyWithItsDictionary() {
+        byte[] dictionary = "{\"title\":\"a title that many documents share\"}".getBytes(UTF_8);
+        byte[] json = ("{\"list\":[" + "1,".repeat(500) + "1]}").getBytes(UTF_8);
+        Decompressor decompressor = new Decompressor(dictionary);
+        DictionarySet dictionaries = new DictionarySet(List.of(decompressor));
+        Position position = encodePath("/1");
+        try (ZstdCompressCtx context = new ZstdCompressCtx().setMagicless(true).loadDict(dictionary)) {
+            stored.put(
+                    position,
+                    CompressedJson.wrapDocument(new EncodedDocument(
+                            position, 1, decompressor.getId(), json.length, context.compress(json))));
+        }
+        Scan scan = new Scan(Interval.ofDescendants(ORDERS), false, 10, 4);
+        Scan projection = scan.withSelection(Selection.ALL.withFields(List.of("/list")));
+        startFill(scan).run();
+
+        for (List<Scan> scans : List.of(List.of(scan), List.of(projection))) {
+            List<ScanResult> results = cache.scan(KEYSPACE, ROOT_HASH, scans, dictionaries);
+            assertThat(CODEC.decode(CODEC.encode(results.getFirst()))
+                            .documents()
+                            .getFirst()
+                            .json())
+                    .isEqualTo(json);
+            assertThat(ReplyBytes.sumResults(results)).isGreaterThan(json.length);
+            assertThat(cache.scan(KEYSPACE, ROOT_HASH, scans, DictionarySet.EMPTY))
+                    .isNull();
+        }
+
+        stored.put(position, new StoredDocument(position, 1, json));
+        startFill(scan).run();
+        assertThat(cache.scan(KEYSPACE, ROOT_HASH, List.of(scan), DictionarySet.EMPTY))
+                .isNotNull();
     }
 
     /** Reads the whole interval now, or its upper end for a descending scan, and delivers that when the result is run. */

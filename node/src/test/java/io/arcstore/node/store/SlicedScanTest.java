@@ -9,6 +9,7 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.protocol.Scan;
 import io.arcstore.protocol.ScanLimit;
 import io.arcstore.protocol.ScanResult;
+import io.arcstore.protocol.Selection;
 import io.arcstore.storage.api.StoreSnapshot;
 import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
@@ -27,8 +28,9 @@ class SlicedScanTest {
     private static final Scan CHILDREN = new Scan(Interval.ofSubtree(RootCacheTest.encodePath("")), false, 10, 4);
 
     private final NavigableMap<Position, StoredDocument> documents = new TreeMap<>();
-    private boolean isSkipTimeoutExpired;
+    private int maxSliceCount = Integer.MAX_VALUE;
     private int sliceCount;
+    private int concurrentSliceCount;
     private int openSnapshotCount;
 
     @Test
@@ -58,8 +60,8 @@ class SlicedScanTest {
     }
 
     @Test
-    void expiredScansEndAfterTwoSlicesAndContinueAtTheirSuspensions() {
-        isSkipTimeoutExpired = true;
+    void scansEndAfterTheirLastSliceAndContinueAtTheirSuspensions() {
+        maxSliceCount = 2;
         int suspensionCount = 0;
         for (int seed = 0; seed < 2000; seed++) {
             Random random = new Random(seed);
@@ -83,6 +85,39 @@ class SlicedScanTest {
             }
         }
         assertThat(suspensionCount).isGreaterThan(100);
+    }
+
+    @Test
+    void parallelCountsAndTheirContinuationsAddUpToTheSelectedDocuments() {
+        int suspensionCount = 0;
+        for (int seed = 0; seed < 2000; seed++) {
+            Random random = new Random(seed);
+            maxSliceCount = random.nextInt(3, 12);
+            List<Scan> scans = createDocumentsAndScans(random).subList(0, 2).stream()
+                    .map(scan -> scan.withLimit(Integer.MAX_VALUE)
+                            .withSelection(Selection.ALL.withOutput(Selection.Output.COUNT)))
+                    .toList();
+
+            ScanOutcome outcome = runSlices(scans, ScanLimit.FULL_REPLY, random.nextInt(8), () -> false);
+
+            for (int index = 0; index < scans.size(); index++) {
+                Scan scan = scans.get(index);
+                ScanResult result = ((ScanOutcome.Results) outcome).results().get(index);
+                int remainingCount = 0;
+                if (result.suspension() != null) {
+                    suspensionCount++;
+                    remainingCount = filterDocuments(
+                                    scan.continueAfter(result.suspension().boundary()))
+                            .documents()
+                            .size();
+                }
+                assertThat(result.count() + remainingCount)
+                        .as("seed %d", seed)
+                        .isEqualTo(filterDocuments(scan).documents().size());
+            }
+        }
+        assertThat(suspensionCount).isGreaterThan(100);
+        assertThat(concurrentSliceCount).isGreaterThan(2000);
     }
 
     @Test
@@ -139,6 +174,7 @@ class SlicedScanTest {
 
     private ScanOutcome runSlices(List<Scan> scans, ScanLimit limit, int stepCount, BooleanSupplier isAbandoned) {
         List<Optional<ScanOutcome>> outcomes = new ArrayList<>();
+        List<Runnable> concurrentReads = new ArrayList<>();
         openSnapshotCount++;
         StoreSnapshot snapshot = new StoreSnapshot() {
             @Override
@@ -148,12 +184,21 @@ class SlicedScanTest {
             }
 
             @Override
+            public <T> void readConcurrently(Function<StoreView, T> task, Consumer<T> callback) {
+                concurrentSliceCount++;
+                concurrentReads.add(() -> read(task, callback));
+            }
+
+            @Override
             public void close() {
                 openSnapshotCount--;
             }
         };
-        new SlicedScan(snapshot, 0, stepCount, isAbandoned, () -> isSkipTimeoutExpired, outcomes::add)
-                .runScans(scans, limit);
+        new SlicedScan(snapshot, 0, stepCount, 3, isAbandoned, outcomes::add).runScans(scans, limit, maxSliceCount);
+        for (Random order = new Random(stepCount); !concurrentReads.isEmpty(); ) {
+            assertThat(openSnapshotCount).isOne();
+            concurrentReads.remove(order.nextInt(concurrentReads.size())).run();
+        }
         assertThat(openSnapshotCount).isZero();
         assertThat(outcomes).hasSize(1);
         return outcomes.getFirst().orElseThrow();

@@ -1,7 +1,10 @@
 package io.arcstore.protocol.wire;
 
 import io.arcstore.model.Release;
-import io.arcstore.model.format.Since;
+import io.arcstore.model.Since;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.Request;
+import io.arcstore.protocol.write.Statement;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
@@ -59,14 +62,28 @@ public final class FormatVersions {
 
     /** Returns the message with which to refuse a request or a command that is not supported yet. */
     public static String describeUnsupported(Object value) {
-        return "this " + value.getClass().getSimpleName() + " needs a feature of release " + Release.CURRENT.version()
+        String subject = "this " + value.getClass().getSimpleName();
+        if (value instanceof Request.Write write && write.transaction() != null) {
+            subject = "a transaction";
+        } else if (value instanceof Request.Write write && !write.statements().isEmpty()) {
+            subject = "a write with " + Statement.describeExtensions(write.statements());
+        } else if (value instanceof ControllerRequest.CreateToken create
+                && create.token().hasExpiry()) {
+            subject = "a token with an expiry time";
+        } else if (value instanceof Request.Read || value instanceof Request.TentativeRead) {
+            subject = "a scan, or a read with where, fields or a count,";
+        }
+        if (!isSupported(value, Release.CURRENT.formatVersion())) {
+            return subject + " needs a feature that release " + Release.CURRENT.version() + " does not have";
+        }
+        return subject + " needs a feature of release " + Release.CURRENT.version()
                 + "; upgrade every node, then run 'arcstore cluster finalize-upgrade'";
     }
 
     /** Returns {@code value} with its newer fields at their defaults, or null if it still has a newer variant or constant. */
     @SuppressWarnings("unchecked")
     public static <T> @Nullable T downgradeValue(T value, int version) {
-        if (version >= Release.CURRENT.formatVersion()) {
+        if (version >= Release.UNFINISHED_FORMAT_VERSION) {
             return value;
         }
         try {
@@ -158,6 +175,6 @@ public final class FormatVersions {
     /** Returns the oldest version that may receive {@code element}. */
     private static int getVersion(AnnotatedElement element) {
         Since since = element.getAnnotation(Since.class);
-        return since == null ? 0 : since.value();
+        return since == null ? 0 : since.value().getFormatVersion();
     }
 }

@@ -16,9 +16,6 @@ public final class Frames {
     /** "ARCS" in ASCII. */
     public static final int MAGIC = 0x41524353;
 
-    /** The oldest protocol version of a client. */
-    private static final int MIN_VERSION = 4;
-
     public static final int LENGTH_BYTES = Integer.BYTES;
 
     public static final int MAX_HELLO_BYTES = 4 << 10;
@@ -57,9 +54,12 @@ public final class Frames {
             throw new MalformedMessageException("the first frame is not an Arcstore hello");
         }
         int version = body.readUnsignedShort();
-        if (version < MIN_VERSION) {
+        if (version < Release.MINIMUM.formatVersion()) {
             throw new MalformedMessageException("protocol version is " + version + ", but release "
-                    + Release.CURRENT.version() + " needs " + MIN_VERSION + " or later; upgrade the client");
+                    + Release.CURRENT.version() + " needs " + Release.MINIMUM.formatVersion()
+                    + " or later; upgrade the client or gateway to release " + Release.MINIMUM.version()
+                    + " or later. If this is a node, stop all nodes, and start them on release "
+                    + Release.CURRENT.version());
         }
         return new VersionedHello(version, HELLO.readWhole(body));
     }

@@ -1,7 +1,6 @@
 package io.arcstore.protocol.wire;
 
 import io.arcstore.model.format.OptionalField;
-import io.arcstore.model.format.Since;
 import io.arcstore.model.format.Tag;
 import io.arcstore.protocol.RequestClass;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +13,21 @@ public sealed interface Hello {
      * @param requestClass null stands for {@link RequestClass#MIXED}
      * @param readTimeoutMillis how long the client waits for a read, or 0 if it does not say
      * @param clusterId that of the topology that the client has, or null
+     * @param isBulkWriter whether {@link io.arcstore.protocol.Request.ExpireBulkWrites} applies to this connection
      */
     @Tag(42908)
     record Client(
             String token,
             @OptionalField(1) @Nullable RequestClass requestClass,
             @OptionalField(2) long readTimeoutMillis,
-            @OptionalField(3) @Nullable String clusterId)
+            @OptionalField(3) @Nullable String clusterId,
+            @OptionalField(4) boolean isBulkWriter)
             implements Hello {
+        public Client(
+                String token, @Nullable RequestClass requestClass, long readTimeoutMillis, @Nullable String clusterId) {
+            this(token, requestClass, readTimeoutMillis, clusterId, false);
+        }
+
         public Client(String token) {
             this(token, null, 0, null);
         }
@@ -39,7 +45,6 @@ public sealed interface Hello {
      * @param signature the HMAC of the cluster id and {@code address} under the root token
      */
     @Tag(1402)
-    @Since(5)
     record Announcement(String address, String signature) implements Hello {}
 
     /**

@@ -1,6 +1,6 @@
 package io.arcstore.protocol.wire;
 
-import io.arcstore.model.format.Since;
+import io.arcstore.model.Since;
 import java.lang.reflect.AnnotatedElement;
 import java.util.Map;
 import java.util.TreeMap;
@@ -36,7 +36,7 @@ final class Schema {
     /** Returns {@code #number}, followed by {@code @version} if {@code element} has a {@link Since}. */
     static String describeNumber(int number, AnnotatedElement element) {
         Since since = element.getAnnotation(Since.class);
-        return "#" + number + (since == null ? "" : "@" + since.value());
+        return "#" + number + (since == null ? "" : "@" + since.value().getFormatVersion());
     }
 
     @Override

@@ -214,11 +214,11 @@ class CodecTest {
     }
 
     @Test
-    void helloIsReadFromVersion4On() {
-        for (int version : new int[] {4, 5, 99}) {
+    void helloIsReadFromTheMinimumVersionOn() {
+        for (int version : new int[] {6, 7, 99}) {
             assertThat(readHello(version)).isEqualTo(new Frames.VersionedHello(version, new Hello.Client("secret")));
         }
-        assertThatThrownBy(() -> readHello(3)).hasMessageContainingAll("protocol version is 3", "upgrade the client");
+        assertThatThrownBy(() -> readHello(5)).hasMessageContainingAll("protocol version is 5", "upgrade the client");
     }
 
     private static Frames.VersionedHello readHello(int version) {

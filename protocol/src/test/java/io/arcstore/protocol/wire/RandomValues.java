@@ -2,6 +2,8 @@ package io.arcstore.protocol.wire;
 
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.Position;
+import io.arcstore.model.row.KeyFamily;
+import io.arcstore.model.row.RowKey;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
@@ -40,6 +42,10 @@ final class RandomValues {
     private Object createPlainValue(Class<?> type) {
         if (type == Coordinate.class) {
             return Coordinate.parse("users/" + random.nextInt());
+        }
+        if (type == RowKey.class) {
+            return new RowKey(
+                    KeyFamily.CHANGE, random.nextInt(1 << 30), createValue(Position.class), createValue(byte[].class));
         }
         if (type == long.class || type == Long.class) {
             return random.nextLong() >> random.nextInt(Long.SIZE);

@@ -5,19 +5,29 @@ import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.Location;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.Coordinate;
+import io.arcstore.model.CoordinatePattern;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Role;
 import io.arcstore.model.Topology;
+import io.arcstore.protocol.ChangeRequest;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.FeedPage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.write.WriteResult;
 import io.arcstore.routing.CapturedArc;
+import io.arcstore.routing.Document;
 import io.arcstore.routing.ExportPage;
+import io.arcstore.routing.IndexQuery;
 import io.arcstore.routing.Operation;
 import io.arcstore.routing.Page;
+import io.arcstore.routing.QueryPage;
+import io.arcstore.routing.ScanPage;
+import io.arcstore.routing.ScanQuery;
 import io.arcstore.routing.Subring;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -35,15 +45,60 @@ record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements A
     }
 
     @Override
+    public CompletableFuture<List<Optional<Document>>> getManyAsync(List<String> coordinates) {
+        token.requireRole(Role.READ);
+        if (!token.prefixes().isEmpty()) {
+            coordinates.forEach(coordinate -> token.requireSubtree(Coordinate.parse(coordinate)));
+        }
+        return delegate.getManyAsync(coordinates);
+    }
+
+    @Override
+    public CompletableFuture<ScanPage> scanPageAsync(ScanQuery query) {
+        token.requireRole(Role.READ);
+        token.requirePattern(CoordinatePattern.parse(query.getPattern()));
+        return delegate.scanPageAsync(query);
+    }
+
+    @Override
+    public CompletableFuture<QueryPage> queryPageAsync(IndexQuery query) {
+        token.requireRole(Role.READ);
+        return delegate.queryPageAsync(query.restrictTo(token));
+    }
+
+    @Override
+    public CompletableFuture<Long> deleteIndexAsync(String name) {
+        token.requireClusterWide(Role.ADMIN);
+        return delegate.deleteIndexAsync(name);
+    }
+
+    @Override
     public CompletableFuture<Long> batchAsync(List<Operation> operations) {
         checkOperations(operations);
         return delegate.batchAsync(operations);
     }
 
     @Override
+    public CompletableFuture<WriteResult> executeBatchAsync(List<Operation> operations) {
+        checkOperations(operations);
+        return delegate.executeBatchAsync(operations);
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> executeTransactionAsync(List<Operation> operations) {
+        checkOperations(operations);
+        return delegate.executeTransactionAsync(operations);
+    }
+
+    @Override
     public CompletableFuture<ExportPage> exportPageAsync(@Nullable String coordinate, @Nullable String cursor) {
         token.requireClusterWide(Role.READ);
         return delegate.exportPageAsync(coordinate, cursor);
+    }
+
+    @Override
+    public CompletableFuture<FeedPage> readFeedAsync(ChangeRequest.ReadFeed request) {
+        return delegate.readFeedAsync(request.restrictTo(token));
     }
 
     @Override
@@ -84,7 +139,7 @@ record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements A
 
     @Override
     public CompletableFuture<Response> callControllerAsync(ControllerRequest request, Duration timeout) {
-        token.requireClusterWide(Role.ADMIN);
+        token.requireClusterWide(request instanceof ControllerRequest.ListIndexes ? Role.READ : Role.ADMIN);
         return delegate.callControllerAsync(request, timeout);
     }
 
@@ -105,7 +160,10 @@ record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements A
     public void close() {}
 
     private void checkOperations(List<Operation> operations) {
-        token.requireRole(Role.WRITE);
+        boolean isRead = io.arcstore.protocol.write.Operation.isReadRequest(
+                operations.stream().map(Operation::action).toList(),
+                operations.stream().anyMatch(operation -> operation.idempotencyKey() != null));
+        token.requireRole(isRead ? Role.READ : Role.WRITE);
         operations.forEach(operation -> token.requireSubtree(Coordinate.parse(operation.coordinate())));
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,26 @@ final class BearerAuthenticator {
         }
         return (isRootToken ? client.resolveTokenAsync(text, 1) : resolveIssuedToken(text))
                 .exceptionally(BearerAuthenticator::throwWithoutAddresses)
-                .thenApply(token -> new AuthorizedClient(client, token));
+                .thenApply(token -> new AuthorizedClient(client, token.requireUnexpired(System::currentTimeMillis)));
+    }
+
+    /** Passes the name of the caller's token to {@code consumer}, or null if it is unknown. Only the gateway's own token needs a node for that. */
+    void findTokenName(
+            @Nullable String authorization, @Nullable ArcstoreClient backend, Consumer<@Nullable String> consumer) {
+        String text = BearerHeader.findToken(authorization);
+        FetchedTopology fetched = latest;
+        if (backend instanceof AuthorizedClient limited) {
+            consumer.accept(limited.token().name());
+        } else if (text == null || !TokenText.isIssuedToken(text)) {
+            consumer.accept(backend == null ? null : AccessToken.ROOT.name());
+        } else if (backend != null) {
+            var _ = resolveIssuedToken(text)
+                    .whenComplete((token, _) -> consumer.accept(token == null ? null : token.name()));
+        } else {
+            AccessToken expired =
+                    fetched == null ? null : fetched.tokensByDigest().get(TokenText.computeDigest(text));
+            consumer.accept(expired == null ? null : expired.name());
+        }
     }
 
     private CompletableFuture<AccessToken> resolveIssuedToken(String text) {

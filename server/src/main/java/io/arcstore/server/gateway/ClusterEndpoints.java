@@ -6,26 +6,39 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Role;
 import io.arcstore.server.gateway.json.ArcFields;
 import io.arcstore.server.gateway.json.ResultFields;
+import io.arcstore.server.gateway.json.RouteFields;
+import io.arcstore.server.gateway.json.StatusFields;
+import io.arcstore.server.health.ClusterHealth;
 import io.arcstore.server.http.ApiRequest;
 import io.arcstore.server.http.Endpoint;
 import io.arcstore.server.http.Reply;
+import io.arcstore.server.monitoring.ClusterMetrics;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.BearerHeader;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The endpoints that describe the cluster and the gateway. */
 final class ClusterEndpoints {
     private static final long ESTIMATED_NODE_BYTES = 2048;
 
+    /** Above the timeout for a silent node, and below that of a scrape. The health is unknown after it. */
+    private static final long SCRAPE_STATUS_TIMEOUT_SECONDS = 4;
+
     private ClusterEndpoints() {}
 
-    static List<Endpoint<ArcstoreClient>> createEndpoints(ProcessMetrics metrics) {
+    static List<Endpoint<ArcstoreClient>> createEndpoints() {
         return List.of(
                 Endpoint.of(HttpMethod.GET, "/v1/locate/" + Endpoint.COORDINATE, ClusterEndpoints::locateCoordinate),
                 Endpoint.of(HttpMethod.GET, "/v1/status", ClusterEndpoints::getStatus)
-                        .withQueryNames("arcs"),
+                        .withQueryNames("arcs", "history"));
+    }
+
+    static List<Endpoint<ArcstoreClient>> createProcessEndpoints(ProcessMetrics metrics) {
+        return List.of(
+                Endpoint.of(HttpMethod.GET, "/v1/routes", (client, _) -> getNoRoutes(client)),
                 Endpoint.of(HttpMethod.GET, "/metrics", (client, request) -> getMetrics(client, request, metrics)),
                 Endpoint.ofPublic("/health", (_, _) -> CompletableFuture.completedFuture(createProbeReply())),
                 Endpoint.ofPublic("/ready", (client, _) -> checkReadiness(client)));
@@ -38,14 +51,27 @@ final class ClusterEndpoints {
 
     private static CompletableFuture<Reply> getStatus(ArcstoreClient client, ApiRequest request) {
         boolean includesArcs = request.getQueryFlag("arcs");
+        boolean includesHistory = request.getQueryFlag("history");
+        // With hundreds of nodes the computation would delay the pages of an event loop.
         return client.getStatusAsync()
-                .thenApply(status ->
-                        Reply.ofJson(ESTIMATED_NODE_BYTES * status.nodes().size(), writer -> {
-                            ResultFields.addStatus(writer, status);
+                .thenApplyAsync(ClusterHealth::compute, Thread::startVirtualThread)
+                .thenApply(health -> Reply.ofJson(
+                        ESTIMATED_NODE_BYTES * health.status().nodes().size(), writer -> {
+                            StatusFields.addStatus(writer, health);
+                            if (includesHistory) {
+                                StatusFields.addHistory(writer, health);
+                            }
                             if (includesArcs) {
-                                ArcFields.addArcs(writer, status);
+                                ArcFields.addArcs(writer, health.status());
                             }
                         }));
+    }
+
+    private static CompletableFuture<Reply> getNoRoutes(ArcstoreClient client) {
+        if (client instanceof AuthorizedClient limited) {
+            limited.token().requireClusterWide(Role.READ);
+        }
+        return CompletableFuture.completedFuture(Reply.ofJson(RouteFields::addNoRoutes));
     }
 
     /** No node sees this request, so the gateway's own token must be resolved too. */
@@ -54,12 +80,18 @@ final class ClusterEndpoints {
         CompletableFuture<AccessToken> permissions = client instanceof AuthorizedClient limited
                 ? CompletableFuture.completedFuture(limited.token())
                 : client.resolveTokenAsync(BearerHeader.parseToken(request.findHeader("Authorization")), 1);
-        return permissions.thenApplyAsync(
-                token -> {
-                    token.requireClusterWide(Role.METRICS);
-                    return Reply.ofBytes(ProcessMetrics.CONTENT_TYPE, metrics.renderText(List.of()));
-                },
-                Thread::startVirtualThread);
+        ArcstoreClient ownClient = client instanceof AuthorizedClient limited ? limited.delegate() : client;
+        return permissions
+                .thenAccept(token -> token.requireClusterWide(Role.METRICS))
+                .thenCompose(_ -> ownClient
+                        .getStatusAsync()
+                        .thenApplyAsync(ClusterHealth::compute, Thread::startVirtualThread)
+                        .orTimeout(SCRAPE_STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .handleAsync(
+                                (health, _) -> Reply.ofBytes(
+                                        ProcessMetrics.CONTENT_TYPE,
+                                        metrics.renderText(ClusterMetrics.collectMetrics(health))),
+                                Thread::startVirtualThread));
     }
 
     /** Omits the cause, which names addresses, because the caller is not authenticated. */

@@ -3,6 +3,8 @@ package io.arcstore.server.gateway;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.IoThreads;
+import io.arcstore.server.audit.AuditLog;
+import io.arcstore.server.http.Endpoint;
 import io.arcstore.server.http.HttpService;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.ServerTls;
@@ -22,6 +24,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -39,19 +42,34 @@ public final class Gateway implements AutoCloseable {
     private final ExecutorService workers;
     private final @Nullable ServerTls tls;
     private final GatewayApplication application;
-    private final HttpService<ArcstoreClient> service;
+    private final AuditLog auditLog;
+    private final HttpService service;
     private final Channel listener;
 
     /** Binds without contacting the cluster, and takes over {@code eventLoops}. The caller closes {@code client} after this gateway. */
     public Gateway(GatewayOptions options, EventLoopGroup eventLoops, ArcstoreClient client, String token)
             throws IOException {
+        this(options, eventLoops, client, token, List.of());
+    }
+
+    /** Also serves {@code extraEndpoints}, which the OpenAPI description lacks. */
+    public Gateway(
+            GatewayOptions options,
+            EventLoopGroup eventLoops,
+            ArcstoreClient client,
+            String token,
+            List<Endpoint<ArcstoreClient>> extraEndpoints)
+            throws IOException {
         this.eventLoops = eventLoops;
         workers = Executors.newFixedThreadPool(
                 options.threadCount(), new DefaultThreadFactory("arcstore-gateway-worker", true));
         tls = options.tls();
-        application = new GatewayApplication(new ProcessMetrics(tls), new BearerAuthenticator(client, token));
-        service = new HttpService<>(
-                application, options.stallTimeout(), options.maxBufferedBytes(), options.maxConnectionCount(), workers);
+        ProcessMetrics metrics = new ProcessMetrics(tls);
+        auditLog = new AuditLog(options.auditDirectory());
+        application = new GatewayApplication(metrics, auditLog, new BearerAuthenticator(client, token), extraEndpoints);
+        service = new HttpService(
+                options.stallTimeout(), options.maxBufferedBytes(), options.maxConnectionCount(), workers);
+        metrics.registerConnections(service.getConnectionBudget());
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
@@ -79,8 +97,15 @@ public final class Gateway implements AutoCloseable {
 
     /** Opens a client on the {@code eventLoops} of a gateway, so that a request stays on one thread. */
     public static ArcstoreClient openClient(ClientOptions options, EventLoopGroup eventLoops) {
+        return openClient(options, eventLoops, null);
+    }
+
+    /** See {@link IoThreads#openClient} for {@code predecessor}. */
+    public static ArcstoreClient openClient(
+            ClientOptions options, EventLoopGroup eventLoops, @Nullable ArcstoreClient predecessor) {
         int bulkThreadCount = Math.ceilDiv(((MultiThreadIoEventLoopGroup) eventLoops).executorCount(), 2);
-        return IoThreads.openClient(options.withIoThreadCount(bulkThreadCount), eventLoops, EpollSocketChannel::new);
+        return IoThreads.openClient(
+                options.withIoThreadCount(bulkThreadCount), eventLoops, EpollSocketChannel::new, predecessor);
     }
 
     /** Returns the base URL, with the port that was bound. */
@@ -108,6 +133,7 @@ public final class Gateway implements AutoCloseable {
         }
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         workers.shutdown();
+        auditLog.close();
     }
 
     private final class ConnectionInitializer extends ChannelInitializer<Channel> {
@@ -116,7 +142,7 @@ public final class Gateway implements AutoCloseable {
             if (tls != null) {
                 channel.pipeline().addLast(tls.getIdentity().acceptor().newHandler(channel.alloc()));
             }
-            service.createHandlers(channel).forEach(channel.pipeline()::addLast);
+            service.createHandlers(channel, application).forEach(channel.pipeline()::addLast);
         }
     }
 }

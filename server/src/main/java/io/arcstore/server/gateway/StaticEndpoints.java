@@ -21,13 +21,25 @@ final class StaticEndpoints {
 
     static List<Endpoint<ArcstoreClient>> createEndpoints() {
         return List.of(
-                createEndpoint("/openapi.json", "openapi.json", Reply.JSON_TYPE),
+                createDescriptionEndpoint(),
                 createEndpoint("/", "dashboard.html", "text/html; charset=utf-8"),
                 createEndpoint("/dashboard.css", "dashboard.css", "text/css; charset=utf-8"),
-                createEndpoint("/dashboard.js", "dashboard.js", "text/javascript; charset=utf-8"));
+                createScriptEndpoint("dashboard.js"),
+                createScriptEndpoint("dashboard-charts.js"),
+                createScriptEndpoint("dashboard-elements.js"),
+                createScriptEndpoint("dashboard-nodes.js"),
+                createScriptEndpoint("dashboard-panels.js"));
     }
 
-    private static Endpoint<ArcstoreClient> createEndpoint(String path, String resourceName, String contentType) {
+    private static Endpoint<ArcstoreClient> createScriptEndpoint(String resourceName) {
+        return createEndpoint("/" + resourceName, resourceName, "text/javascript; charset=utf-8");
+    }
+
+    static <B> Endpoint<B> createDescriptionEndpoint() {
+        return createEndpoint("/openapi.json", "openapi.json", Reply.JSON_TYPE);
+    }
+
+    private static <B> Endpoint<B> createEndpoint(String path, String resourceName, String contentType) {
         try (InputStream resource = StaticEndpoints.class.getResourceAsStream(resourceName)) {
             Reply reply = Reply.ofBytes(
                             contentType,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.server.audit.AuditEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -14,8 +15,10 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A request to an {@link Endpoint}. It receives its body in parts, and is complete when a handler sees it. */
@@ -31,6 +34,8 @@ public final class ApiRequest {
     private byte[] lastBlock = {};
     private int lastBlockLength;
     private int bodyLength;
+    private volatile boolean isDeclaredRepeatable;
+    private List<AuditEvent> auditEvents = List.of();
 
     /** Refuses an unknown or repeated query parameter, a {@code Content-Length} above the limit, and unsafe headers. */
     ApiRequest(Endpoint<?> endpoint, HttpRequest head, QueryStringDecoder target) {
@@ -44,6 +49,24 @@ public final class ApiRequest {
         if (endpoint.isWrite()) {
             WriteHeaders.validate(head);
         }
+    }
+
+    /** A handler of a write endpoint calls this if the request has no effect, so that it may run again. */
+    public void declareRepeatable() {
+        isDeclaredRepeatable = true;
+    }
+
+    /** A handler calls this before it returns. The events are recorded with the status of the response. */
+    public void setAuditEvents(List<AuditEvent> events) {
+        auditEvents = events;
+    }
+
+    List<AuditEvent> getAuditEvents() {
+        return auditEvents;
+    }
+
+    boolean isRepeatable() {
+        return isDeclaredRepeatable || !endpoint.isWrite();
     }
 
     void appendBody(ByteBuf part) {
@@ -84,13 +107,19 @@ public final class ApiRequest {
 
     /** Returns the values of the header {@code name}, joined by commas as HTTP defines for a repeated header. */
     public @Nullable String findHeader(String name) {
-        return headers.contains(name) ? String.join(", ", headers.getAll(name)) : null;
+        Iterator<String> values = headers.valueStringIterator(name);
+        String value = values.hasNext() ? values.next() : null;
+        return values.hasNext() ? String.join(", ", headers.getAll(name)) : value;
     }
 
-    @Nullable
-    String findQueryValue(String name) {
+    public @Nullable String findQueryValue(String name) {
         List<String> values = target.parameters().get(name);
         return values == null ? null : values.getFirst();
+    }
+
+    /** Returns the {@link Endpoint#NAME} in the path. A valid one needs no percent-encoding. */
+    public String getName() {
+        return Objects.requireNonNull(endpoint.findName(target.rawPath()));
     }
 
     public boolean getQueryFlag(String name) {

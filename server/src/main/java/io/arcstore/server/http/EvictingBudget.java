@@ -11,7 +11,7 @@ import java.util.SequencedSet;
  * clients shut out all others, so the accounts that have held their share longest without progress are evicted. A pinned
  * account, which waits for the server, is not evicted for another. It is thread-safe.
  */
-final class EvictingBudget {
+public final class EvictingBudget {
     private final long limit;
 
     /** The unpinned accounts with a usage, in the order of eviction. */
@@ -20,12 +20,24 @@ final class EvictingBudget {
     private long totalUsage;
     private long pinnedUsage;
 
-    EvictingBudget(long limit) {
+    public EvictingBudget(long limit) {
         this.limit = limit;
     }
 
+    public long getLimit() {
+        return limit;
+    }
+
+    public synchronized long getTotalUsage() {
+        return totalUsage;
+    }
+
+    public synchronized long getPinnedUsage() {
+        return pinnedUsage;
+    }
+
     /** {@code onEvicted} must free the share of the account. It runs at most once, on any thread. */
-    Account createAccount(Runnable onEvicted) {
+    public Account createAccount(Runnable onEvicted) {
         return new Account(onEvicted);
     }
 
@@ -61,7 +73,7 @@ final class EvictingBudget {
     }
 
     /** The share of one connection. */
-    final class Account {
+    public final class Account {
         private final Runnable onEvicted;
         private volatile long usage;
         private boolean isClosed;
@@ -72,14 +84,14 @@ final class EvictingBudget {
         }
 
         /** Evicts other accounts until the total is within the limit, or only this one is left. If pinned ones prevent that, it evicts this one. */
-        void setUsage(long newUsage) {
+        public void setUsage(long newUsage) {
             if (newUsage != usage) {
                 updateAccount(this, newUsage).forEach(evicted -> evicted.onEvicted.run());
             }
         }
 
         /** Makes this account the last to be evicted. */
-        void recordProgress() {
+        public void recordProgress() {
             if (usage > 0) {
                 synchronized (EvictingBudget.this) {
                     if (holders.remove(this)) {
@@ -89,8 +101,17 @@ final class EvictingBudget {
             }
         }
 
+        /** Makes this account the first to be evicted, unless it is pinned. */
+        public void prioritizeEviction() {
+            synchronized (EvictingBudget.this) {
+                if (holders.contains(this)) {
+                    holders.addFirst(this);
+                }
+            }
+        }
+
         /** Returns false if the account is closed, or if less than an eighth of the limit would be left for unpinned ones. */
-        boolean tryPin() {
+        public boolean tryPin() {
             synchronized (EvictingBudget.this) {
                 if (isClosed || (usage > 0 && pinnedUsage > 0 && pinnedUsage + usage > limit - limit / 8)) {
                     return false;
@@ -103,7 +124,7 @@ final class EvictingBudget {
         }
 
         /** Makes a pinned account the last to be evicted. */
-        void unpin() {
+        public void unpin() {
             synchronized (EvictingBudget.this) {
                 if (isPinned && usage > 0) {
                     pinnedUsage -= usage;
@@ -113,7 +134,7 @@ final class EvictingBudget {
             }
         }
 
-        void close() {
+        public void close() {
             synchronized (EvictingBudget.this) {
                 setUsage(0);
                 isClosed = true;

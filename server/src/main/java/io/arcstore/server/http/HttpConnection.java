@@ -2,8 +2,11 @@ package io.arcstore.server.http;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.server.audit.AuditEvent;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -15,6 +18,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -27,8 +31,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -53,7 +58,7 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     /** A read waits one stall timeout for the memory of a large response, so those that hold it must be found much sooner. */
     private static final int PROGRESS_CHECKS_PER_STALL_TIMEOUT = 10;
 
-    private final HttpService<B> service;
+    private final HttpService service;
     private final HttpApplication<B> application;
     private final Channel channel;
     private final LargeReplyBudget.Reservation replyReservation;
@@ -75,6 +80,10 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private boolean isHeadRequest;
     private HttpVersion protocolVersion = HttpVersion.HTTP_1_1;
     private @Nullable Upload<B> upload;
+    private @Nullable AuditContext<B> auditContext;
+    /** Output that is written to it bypasses the encoder. */
+    private @Nullable ChannelHandlerContext encoderContext;
+
     private long chargedBytes;
     private long unsentBytes;
     private long discardedBytes;
@@ -87,8 +96,25 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
             @Nullable String authorization,
             UploadRate rate) {}
 
-    HttpConnection(HttpService<B> service, Channel channel) {
-        this.application = service.application;
+    /** What the audit log needs of the current request. */
+    private static final class AuditContext<B> {
+        final Endpoint<B> endpoint;
+        final @Nullable String authorization;
+
+        @Nullable
+        B backend;
+
+        @Nullable
+        ApiRequest request;
+
+        AuditContext(Endpoint<B> endpoint, @Nullable String authorization) {
+            this.endpoint = endpoint;
+            this.authorization = authorization;
+        }
+    }
+
+    HttpConnection(HttpService service, HttpApplication<B> application, Channel channel) {
+        this.application = application;
         this.service = service;
         this.channel = channel;
         this.replyReservation = service.largeReplyBudget.createReservation();
@@ -116,6 +142,9 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         if (hasLastRequest) {
             ReferenceCountUtil.release(message);
             return;
+        }
+        if (encoderContext == null) {
+            encoderContext = context.pipeline().context(HttpResponseEncoder.class);
         }
         hasLastRequest = message instanceof LastHttpContent && !application.allowsKeepAlive();
         pendingInput.add(message);
@@ -204,33 +233,19 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         keepsAlive = HttpUtil.isKeepAlive(head) && !HttpUtil.is100ContinueExpected(head);
         protocolVersion = head.protocolVersion();
         discardedBytes = 0;
-        QueryStringDecoder target = new QueryStringDecoder(head.uri());
-        String path = target.rawPath();
-        HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
-        StringJoiner allowedMethods = new StringJoiner(", ");
-        for (Endpoint<B> endpoint : application.getEndpoints()) {
-            if (endpoint.matchesPath(path)) {
-                if (endpoint.method().equals(method)) {
-                    authenticateRequest(endpoint, head, target);
-                    return;
-                }
-                allowedMethods.add(endpoint.method().name());
-            }
+        QueryStringDecoder target = Router.parseTarget(head.uri());
+        Endpoint<B> endpoint = Router.findEndpoint(application, head.method(), target.rawPath());
+        if (endpoint == null) {
+            refuseRequest(Router.createRefusal(application, head.method(), target.rawPath()));
+        } else {
+            authenticateRequest(endpoint, head, target);
         }
-        refuseRequest(
-                allowedMethods.length() == 0
-                        ? Reply.ofError(
-                                ErrorCode.NOT_FOUND,
-                                "no route has the path " + path + "; " + application.describeRoutes())
-                        : Reply.ofError(
-                                        ErrorCode.INVALID_REQUEST,
-                                        "method " + head.method() + " is not allowed; expected " + allowedMethods)
-                                .withStatus(HttpResponseStatus.METHOD_NOT_ALLOWED)
-                                .withHeader("Allow", allowedMethods.toString()));
     }
 
     private void authenticateRequest(Endpoint<B> endpoint, HttpRequest head, QueryStringDecoder target) {
         String authorization = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+        AuditContext<B> context = new AuditContext<>(endpoint, authorization);
+        auditContext = context;
         CompletableFuture<B> authentication = resolveBackend(endpoint, authorization);
         isSuspended = true;
         authentication
@@ -243,6 +258,8 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
                 .whenCompleteAsync(
                         (accepted, failure) -> {
                             if (failure == null) {
+                                context.backend = authentication.resultNow();
+                                context.request = accepted.request();
                                 startUpload(accepted, head);
                             } else {
                                 refuseRequest(Reply.ofFailure(failure));
@@ -254,14 +271,16 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private CompletableFuture<B> resolveBackend(Endpoint<B> endpoint, @Nullable String authorization) {
         return endpoint.isPublic()
                 ? CompletableFuture.completedFuture(application.getPublicBackend())
-                : application.authenticate(authorization, channel.pipeline().get(SslHandler.class) != null);
+                : application.authenticate(
+                        endpoint.path(), authorization, channel.pipeline().get(SslHandler.class) != null);
     }
 
     private void startUpload(Upload<B> accepted, HttpRequest head) {
         upload = accepted;
         keepsAlive = HttpUtil.isKeepAlive(head);
         if (HttpUtil.is100ContinueExpected(head)) {
-            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
+                    .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         }
         resumeInput();
     }
@@ -331,7 +350,9 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
                 .thenComposeAsync(
                         backend -> endpoint.handler().handleRequest(backend, complete.request()),
                         selectExecutor(complete.request().getBodyLength()));
-        return (endpoint.isWrite() || endpoint.isPublic() ? handler.get() : replyReservation.runRead(handler))
+        return (endpoint.isPublic()
+                        ? handler.get()
+                        : replyReservation.runRequest(handler, complete.request()::isRepeatable))
                 .whenComplete((_, _) -> {
                     if (!endpoint.isPublic()) {
                         application.onHandled(endpoint, startNanos);
@@ -360,7 +381,22 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
                 .thenAcceptAsync(this::writeResponse, this::runOnEventLoop);
     }
 
+    private void auditResponse(HttpResponseStatus status) {
+        AuditContext<B> context = auditContext;
+        auditContext = null;
+        if (context != null) {
+            List<AuditEvent> events = context.request == null ? List.of() : context.request.getAuditEvents();
+            if (HttpAudit.isAudited(status, events)) {
+                application.onAuditedResponse(
+                        HttpAudit.create(context.endpoint, status, events, channel.remoteAddress()),
+                        context.authorization,
+                        context.backend);
+            }
+        }
+    }
+
     private void writeResponse(FullHttpResponse response) {
+        auditResponse(response.status());
         if (response.status().code() >= HttpResponseStatus.BAD_REQUEST.code()) {
             application.onErrorResponse(response.status());
         }
@@ -406,7 +442,10 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
      */
     private ChannelFuture writeSmallResponse(FullHttpResponse response) {
         int responseBytes = response.content().capacity();
-        ChannelFuture transmission = channel.write(response);
+        ByteBuf encoded = isHeadRequest ? null : InlineHead.prependHead(response);
+        ChannelFuture transmission = encoded == null
+                ? channel.write(response)
+                : Objects.requireNonNull(encoderContext).write(encoded);
         channel.eventLoop().execute(() -> {
             channel.flush();
             if (!transmission.isDone()) {
@@ -426,6 +465,11 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         if (hasActiveRequest != isActive) {
             hasActiveRequest = isActive;
             service.activeRequestCount.addAndGet(isActive ? 1 : -1);
+            if (isActive) {
+                application.onRequestStarted();
+            } else {
+                application.onRequestEnded();
+            }
         }
     }
 

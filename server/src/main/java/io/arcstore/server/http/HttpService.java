@@ -2,6 +2,7 @@ package io.arcstore.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.time.Duration;
@@ -12,8 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What the HTTP connections of one process share. */
-public final class HttpService<B> {
-    final HttpApplication<B> application;
+public final class HttpService {
     final Duration stallTimeout;
     final long maxBufferedBytes;
     final Executor workers;
@@ -40,13 +40,7 @@ public final class HttpService<B> {
      * @param maxConnectionCount above it, the connection that has made no progress for the longest time is closed
      * @param workers parses and renders large bodies, which would delay the other connections of an event loop
      */
-    public HttpService(
-            HttpApplication<B> application,
-            Duration stallTimeout,
-            long maxBufferedBytes,
-            int maxConnectionCount,
-            Executor workers) {
-        this.application = application;
+    public HttpService(Duration stallTimeout, long maxBufferedBytes, int maxConnectionCount, Executor workers) {
         this.stallTimeout = stallTimeout;
         this.maxBufferedBytes = maxBufferedBytes;
         this.workers = workers;
@@ -56,13 +50,36 @@ public final class HttpService<B> {
     }
 
     /** Returns the handlers that serve HTTP on {@code channel}, in the order in which they follow any TLS handler. */
-    public List<ChannelHandler> createHandlers(Channel channel) {
-        HttpConnection<B> connection = new HttpConnection<>(this, channel);
-        return List.of(
-                new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS),
-                connection.getDecoder(),
-                new HttpResponseEncoder(),
-                connection);
+    public <B> List<ChannelHandler> createHandlers(Channel channel, HttpApplication<B> application) {
+        HttpConnection<B> connection = new HttpConnection<>(this, application, channel);
+        return List.of(createIdleHandler(), connection.getDecoder(), new HttpResponseEncoder(), connection);
+    }
+
+    private IdleStateHandler createIdleHandler() {
+        return new IdleStateHandler(true, 0, 0, stallTimeout.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Stops the input and the timer of {@code channel}, so that it can move to another event loop. Returns false if it is closing. */
+    public boolean suspendChannel(Channel channel) {
+        if (channel.pipeline().get(LingeringClose.class) != null) {
+            return false;
+        }
+        channel.config().setAutoRead(false);
+        channel.pipeline().remove(IdleStateHandler.class);
+        return true;
+    }
+
+    /** Reverses {@link #suspendChannel}. */
+    public void resumeChannel(Channel channel) {
+        ChannelHandlerContext decoder = channel.pipeline().context(BoundedRequestDecoder.class);
+        if (decoder != null) {
+            channel.pipeline().addBefore(decoder.name(), null, createIdleHandler());
+            channel.config().setAutoRead(true);
+        }
+    }
+
+    public EvictingBudget getConnectionBudget() {
+        return connectionBudget;
     }
 
     /** Returns the number of requests whose head has arrived, and whose response has not been sent. */

@@ -7,21 +7,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Bounds the large replies that are being rendered or sent. The size of a result is known only when it has arrived, so
  * one that does not fit is discarded, and its read is repeated once the bytes have been reserved, in arrival order.
+ * A write cannot be repeated, so its result waits in the same queue, within a limit of its own.
  */
 final class LargeReplyBudget {
     private static final int PERMIT_BYTES = 64 << 10;
 
+    private static final int WAITING_BYTES_PER_LIMIT_BYTE = 4;
+
     private final int permitCount;
+    private final long maxWaitingBytes;
+    private final AtomicLong waitingBytes = new AtomicLong();
     private final Semaphore permits;
     private final Duration maxWait;
 
     LargeReplyBudget(long limitBytes, Duration maxWait) {
         this.permitCount = Math.clamp(limitBytes / PERMIT_BYTES, 1, Integer.MAX_VALUE);
+        this.maxWaitingBytes = WAITING_BYTES_PER_LIMIT_BYTE * limitBytes;
         this.permits = new Semaphore(permitCount, true);
         this.maxWait = maxWait;
     }
@@ -34,9 +42,9 @@ final class LargeReplyBudget {
     final class Reservation {
         private final AtomicInteger heldPermitCount = new AtomicInteger();
 
-        /** Runs {@code read}, which has no effect, until its reply is small or reserved. A reply above the limit takes all of it. */
-        CompletableFuture<Reply> runRead(Supplier<CompletableFuture<Reply>> read) {
-            return read.get().thenCompose(reply -> {
+        /** Yields the reply of {@code handler} once it is small or reserved. A reply above the limit takes all of it. */
+        CompletableFuture<Reply> runRequest(Supplier<CompletableFuture<Reply>> handler, BooleanSupplier isRepeatable) {
+            return handler.get().thenCompose(reply -> {
                 if (reply.estimatedBytes() <= PERMIT_BYTES) {
                     return CompletableFuture.completedFuture(reply);
                 }
@@ -45,8 +53,11 @@ final class LargeReplyBudget {
                     return CompletableFuture.completedFuture(reply);
                 }
                 release();
+                if (!isRepeatable.getAsBoolean()) {
+                    return holdReply(reply, neededCount);
+                }
                 return CompletableFuture.runAsync(() -> awaitPermits(neededCount), Thread::startVirtualThread)
-                        .thenCompose(_ -> runRead(read));
+                        .thenCompose(_ -> runRequest(handler, isRepeatable));
             });
         }
 
@@ -62,6 +73,23 @@ final class LargeReplyBudget {
             if (isHeld()) {
                 permits.release(heldPermitCount.getAndSet(0));
             }
+        }
+
+        private CompletableFuture<Reply> holdReply(Reply reply, int neededCount) {
+            long byteCount = reply.estimatedBytes();
+            boolean canWait = waitingBytes.getAndAdd(byteCount) < maxWaitingBytes;
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                        boolean isReserved = canWait && tryHoldPermits(neededCount, maxWait);
+                        waitingBytes.addAndGet(-byteCount);
+                        return isReserved
+                                ? reply
+                                : Reply.ofError(
+                                        ErrorCode.OUTCOME_UNKNOWN,
+                                        "the write was applied, but the server had no memory for its response of "
+                                                + byteCount + " bytes");
+                    },
+                    Thread::startVirtualThread);
         }
 
         private void awaitPermits(int neededCount) {

@@ -2,6 +2,7 @@ package io.arcstore.server.http;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.index.UniqueViolations;
 import io.arcstore.model.json.JsonWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -19,6 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -61,7 +63,9 @@ public record Reply(
         return new Reply(HttpResponseStatus.OK, JSON_TYPE, Map.of(), estimatedBytes, () -> {
             // The socket takes a direct buffer without a copy, but only the heap has a budget for large replies.
             ByteBuf output = estimatedBytes <= MAX_DIRECT_BYTES
-                    ? ByteBufAllocator.DEFAULT.directBuffer((int) estimatedBytes)
+                    ? ByteBufAllocator.DEFAULT
+                            .directBuffer(InlineHead.RESERVED_BYTES + (int) estimatedBytes)
+                            .setIndex(InlineHead.RESERVED_BYTES, InlineHead.RESERVED_BYTES)
                     : Unpooled.buffer(Math.toIntExact(estimatedBytes));
             try {
                 JsonWriter.writeObject(new ByteBufOutputStream(output), fields);
@@ -73,8 +77,11 @@ public record Reply(
     }
 
     public static Reply ofError(ErrorCode code, String message) {
-        Reply reply = ofJson(writer -> writer.addString("error", code.name()).addString("message", message))
-                .withStatus(getStatus(code));
+        return ofError(code, message, OptionalInt.empty());
+    }
+
+    private static Reply ofError(ErrorCode code, String message, OptionalInt operationIndex) {
+        Reply reply = ofError(getStatus(code), code.name(), message, operationIndex);
         return switch (code) {
             case UNAUTHENTICATED -> reply.withHeader("WWW-Authenticate", "Bearer");
             case OVERLOADED, UNAVAILABLE, DRAINING -> reply.withHeader("Retry-After", "1");
@@ -82,10 +89,34 @@ public record Reply(
         };
     }
 
+    static Reply ofError(HttpResponseStatus status, String code, String message) {
+        return ofError(status, code, message, OptionalInt.empty());
+    }
+
+    private static Reply ofError(HttpResponseStatus status, String code, String message, OptionalInt operationIndex) {
+        return ofJson(writer -> addError(writer, code, message, operationIndex)).withStatus(status);
+    }
+
+    private static JsonWriter addError(JsonWriter writer, String code, String message, OptionalInt operationIndex) {
+        writer.addString("error", code).addString("message", message);
+        operationIndex.ifPresent(index -> writer.addLong("operation_index", index));
+        return writer;
+    }
+
     /** A failure other than an {@link ArcstoreException} is a defect, after which a write may have been applied. */
     public static Reply ofFailure(Throwable failure) {
         if (unwrapFailure(failure) instanceof ArcstoreException refusal) {
-            Reply reply = ofError(refusal.getCode(), String.valueOf(refusal.getMessage()));
+            Reply reply = ofError(refusal.getCode(), String.valueOf(refusal.getMessage()), refusal.getOperationIndex());
+            String indexName = UniqueViolations.findIndexName(refusal);
+            if (indexName != null) {
+                return ofJson(writer -> addError(
+                                        writer,
+                                        refusal.getCode().name(),
+                                        String.valueOf(refusal.getMessage()),
+                                        refusal.getOperationIndex())
+                                .addString("index", indexName))
+                        .withStatus(reply.status());
+            }
             return refusal instanceof UnsupportedMediaException
                     ? reply.withStatus(HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE)
                     : reply;
@@ -127,7 +158,8 @@ public record Reply(
             case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
             case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
             case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
-            case RESUME_REFUSED -> HttpResponseStatus.CONFLICT;
+            case CURSOR_EXPIRED -> HttpResponseStatus.GONE;
+            case RESUME_REFUSED, UNIQUE_VIOLATION -> HttpResponseStatus.CONFLICT;
             case CONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
             case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case OVERLOADED, NO_READ_MEMORY -> HttpResponseStatus.TOO_MANY_REQUESTS;

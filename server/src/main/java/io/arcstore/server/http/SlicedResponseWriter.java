@@ -3,6 +3,7 @@ package io.arcstore.server.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -44,7 +45,8 @@ final class SlicedResponseWriter {
             progressCheck.cancel(false);
             response.release();
         });
-        channel.write(new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()));
+        channel.write(new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()))
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
         writer.writeSlice();
         return writer.promise;
     }

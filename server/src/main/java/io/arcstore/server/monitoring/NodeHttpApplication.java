@@ -11,7 +11,6 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.server.http.Endpoint;
 import io.arcstore.server.http.HttpApplication;
-import io.arcstore.server.http.HttpService;
 import io.arcstore.server.http.Reply;
 import io.arcstore.server.security.BearerHeader;
 import io.arcstore.server.security.ClientAuthorizer;
@@ -20,7 +19,6 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -29,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /health}, {@code /ready} and {@code /metrics} on the port of a node. */
 public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> {
-    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(2);
-    private static final long MAX_BUFFERED_BYTES = 1 << 20;
-
     private final Supplier<NodeEndpoint> nodeSupplier;
     private final RequestHandler requestHandler;
     private final Executor loop;
@@ -57,12 +52,6 @@ public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> 
         this.dataDirectory = dataDirectory;
     }
 
-    /** The service needs no limit on connections, because the node has one for its whole port. */
-    public HttpService<NodeEndpoint> createService() {
-        return new HttpService<>(
-                this, STALL_TIMEOUT, MAX_BUFFERED_BYTES, Integer.MAX_VALUE, Thread::startVirtualThread);
-    }
-
     @Override
     public List<Endpoint<NodeEndpoint>> getEndpoints() {
         return List.of(
@@ -73,7 +62,7 @@ public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> 
 
     @Override
     public String describeRoutes() {
-        return "a node serves only /health, /ready and /metrics, and the gateway serves the HTTP API";
+        return "see /openapi.json; only a gateway serves the dashboard";
     }
 
     @Override
@@ -82,7 +71,8 @@ public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> 
     }
 
     @Override
-    public CompletableFuture<NodeEndpoint> authenticate(@Nullable String authorization, boolean isEncrypted) {
+    public CompletableFuture<NodeEndpoint> authenticate(
+            String path, @Nullable String authorization, boolean isEncrypted) {
         if (credentials.findTls() != null && !isEncrypted) {
             throw new ArcstoreException(ErrorCode.FORBIDDEN, "this node serves /metrics only over HTTPS");
         }
@@ -116,8 +106,8 @@ public final class NodeHttpApplication implements HttpApplication<NodeEndpoint> 
                 .thenApplyAsync(
                         state -> Reply.ofBytes(
                                 ProcessMetrics.CONTENT_TYPE,
-                                metrics.renderText(
-                                        NodeMetrics.collectMetrics(state.status(), state.topology(), dataDirectory))),
+                                metrics.renderText(NodeMetrics.collectMetrics(
+                                        state.status(), state.topology(), dataDirectory, metrics.getTraffic()))),
                         Thread::startVirtualThread);
     }
 

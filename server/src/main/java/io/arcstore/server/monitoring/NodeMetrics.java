@@ -1,31 +1,30 @@
 package io.arcstore.server.monitoring;
 
-import static io.arcstore.server.monitoring.ProcessMetrics.createGauge;
-
 import io.arcstore.model.Arc;
+import io.arcstore.model.Member;
+import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.model.Usage;
+import io.arcstore.protocol.ArchiveLag;
 import io.arcstore.protocol.Backlog;
-import io.arcstore.protocol.CounterValue;
 import io.arcstore.protocol.DiskSpace;
+import io.arcstore.protocol.FeedLag;
+import io.arcstore.protocol.NodeDelays;
 import io.arcstore.protocol.NodeReadiness;
+import io.arcstore.protocol.NodeTelemetry;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.arcstore.protocol.UnderreplicatedArcs;
+import io.arcstore.server.health.ArcCounts;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the metrics and the readiness of a node from its status. */
 final class NodeMetrics {
-    /** The counters of the status that can decrease. */
-    private static final Set<String> GAUGE_NAMES =
-            Set.of("quarantine_directories", "heap_used_bytes", "resident_bytes");
-
     private NodeMetrics() {}
 
     /** Returns whether the node belongs to a cluster, and votes under a reachable leader in every arc that it owns. */
@@ -33,95 +32,108 @@ final class NodeMetrics {
         return topology != null && NodeReadiness.compute(status, topology).isReady();
     }
 
-    static List<MetricSnapshot> collectMetrics(
-            Response.NodeStatus status, @Nullable Topology topology, Path dataDirectory) {
-        List<MetricSnapshot> metrics = new ArrayList<>();
-        for (CounterValue counter : status.counters()) {
-            String help = "The counter " + counter.name() + " of 'arcstore status'.";
-            if (GAUGE_NAMES.contains(counter.name())) {
-                metrics.add(createGauge(counter.name(), help, counter.value()));
-                continue;
+    static MetricSamples collectMetrics(
+            Response.NodeStatus status, @Nullable Topology topology, Path dataDirectory, TrafficRecorder traffic) {
+        MetricSamples samples = new MetricSamples();
+        status.counters().forEach(samples::addStatusCounter);
+        traffic.addReportTotals(samples);
+        samples.addValue(Metric.EPOCH, status.epoch())
+                .addValue(Metric.UNREACHABLE_PEERS, status.unreachablePeerIds().size());
+        addReplicas(samples, status.replicas());
+        addDisk(samples, status, dataDirectory);
+        if (topology != null) {
+            addClusterView(samples, status, topology);
+            if (status.telemetry() != null) {
+                addTelemetry(samples, status.telemetry(), topology);
             }
-            metrics.add(CounterSnapshot.builder()
-                    .name("arcstore_" + counter.name())
-                    .help(help)
-                    .dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
-                            .value((double) counter.value())
-                            .build())
-                    .build());
         }
-        List<ReplicaStatus> replicas = status.replicas();
-        List<ReplicaStatus> led = replicas.stream()
-                .filter(replica -> !replica.liveVoters().isEmpty())
-                .toList();
-        List<Usage> usages = replicas.stream()
+        return samples;
+    }
+
+    private static void addReplicas(MetricSamples samples, List<ReplicaStatus> replicas) {
+        Usage usage = replicas.stream()
                 .filter(replica -> replica.arc().id() != Arc.CONTROLLER_ID)
                 .map(ReplicaStatus::usage)
-                .toList();
-        Collections.addAll(
-                metrics,
-                createGauge("epoch", "The placement epoch that the node has seen.", status.epoch()),
-                createGauge(
-                        "backlog_records",
-                        "The node's part of the migration backlog. The leader of a moving arc counts its records.",
-                        topology == null ? 0 : Backlog.computeNodeShare(topology, status)),
-                createGauge("replicas", "Replicas on the node.", replicas.size()),
-                createGauge("led_arcs", "Arcs that the node leads.", led.size()),
-                createGauge(
-                        "underreplicated_arcs",
-                        "Led arcs with an owner that does not vote.",
-                        led.stream()
-                                .filter(replica -> !replica.liveVoters()
-                                        .containsAll(replica.arc().owners()))
-                                .count()),
-                createGauge("disk_stalled", "1 while the disk makes no progress.", status.isDiskStalled() ? 1 : 0),
-                createGauge(
-                        "damaged_replicas",
-                        "Replicas with unreadable documents.",
-                        replicas.stream().filter(ReplicaStatus::isDamaged).count()),
-                createGauge(
-                        "unrepairable_replicas",
-                        "Replicas with documents of which no intact copy exists.",
-                        replicas.stream().filter(ReplicaStatus::isUnrepairable).count()),
-                createGauge(
-                        "documents",
-                        "Documents in all replicas of the node.",
-                        usages.stream().mapToLong(Usage::documentCount).sum()),
-                createGauge(
-                        "stored_bytes",
-                        "Logical size of all replicas of the node.",
-                        usages.stream().mapToLong(Usage::byteCount).sum()),
-                createGauge(
-                        "disk_free_bytes",
-                        "Usable space on the disk of the data directory.",
-                        dataDirectory.toFile().getUsableSpace()),
-                createGauge(
-                        "disk_size_bytes",
-                        "Size of the disk of the data directory.",
-                        dataDirectory.toFile().getTotalSpace()));
+                .reduce(Usage.ZERO, Usage::add);
+        samples.addValue(Metric.REPLICAS, replicas.size())
+                .addValue(
+                        Metric.LED_ARCS,
+                        replicas.stream()
+                                .filter(replica -> !replica.liveVoters().isEmpty())
+                                .count())
+                .addValue(
+                        Metric.DAMAGED_REPLICAS,
+                        replicas.stream().filter(ReplicaStatus::isDamaged).count())
+                .addValue(
+                        Metric.UNREPAIRABLE_REPLICAS,
+                        replicas.stream().filter(ReplicaStatus::isUnrepairable).count())
+                .addValue(Metric.DOCUMENTS, usage.documentCount())
+                .addValue(Metric.STORED_BYTES, usage.byteCount());
+    }
+
+    private static void addDisk(MetricSamples samples, Response.NodeStatus status, Path dataDirectory) {
+        samples.addFlag(Metric.DISK_STALLED, status.isDiskStalled())
+                .addValue(Metric.DISK_FREE_BYTES, dataDirectory.toFile().getUsableSpace())
+                .addValue(Metric.DISK_SIZE_BYTES, dataDirectory.toFile().getTotalSpace());
         DiskSpace space = status.diskSpace();
         if (space != null) {
-            metrics.add(
-                    createGauge("disk_spare_bytes", "Free space beyond the reserve of the node.", space.spareBytes()));
-            metrics.add(createGauge("disk_full", "1 while writes that add data are refused.", space.isFull() ? 1 : 0));
-            metrics.add(createGauge(
-                    "capacity_bytes", "Logical size at which the disk would be full.", space.capacityBytes()));
+            samples.addValue(Metric.DISK_SPARE_BYTES, space.spareBytes())
+                    .addFlag(Metric.DISK_FULL, space.isFull())
+                    .addValue(Metric.CAPACITY_BYTES, space.capacityBytes());
         }
-        if (topology != null) {
-            metrics.add(createGauge(
-                    "draining",
-                    "1 while a drain is in force.",
-                    topology.getCluster().isDraining() ? 1 : 0));
-            NodeReadiness readiness = NodeReadiness.compute(status, topology);
-            metrics.add(createGauge(
-                    "leaderless_replicas",
-                    "Owned arcs in which the node reaches no leader.",
-                    readiness.leaderlessReplicaCount()));
-            metrics.add(createGauge(
-                    "recovering_replicas",
-                    "Owned arcs in which the node does not vote.",
-                    readiness.recoveringReplicaCount()));
+    }
+
+    private static void addClusterView(MetricSamples samples, Response.NodeStatus status, Topology topology) {
+        NodeReadiness readiness = NodeReadiness.compute(status, topology);
+        samples.addFlag(Metric.DRAINING, topology.getCluster().isDraining())
+                .addValue(
+                        Metric.MAINTENANCE_NODES,
+                        topology.getCluster().maintenances().size())
+                .addValue(Metric.REPLICATION_FACTOR, topology.getSettings().replicationFactor())
+                .addValue(Metric.BACKLOG_RECORDS, Backlog.computeNodeShare(topology, status))
+                .addValue(Metric.UNDERREPLICATED_ARCS, UnderreplicatedArcs.count(status, topology))
+                .addValue(Metric.UNSEPARATED_ARCS, ArcCounts.countUnseparated(topology))
+                .addValue(Metric.LEADERLESS_REPLICAS, readiness.leaderlessReplicaCount())
+                .addValue(Metric.RECOVERING_REPLICAS, readiness.recoveringReplicaCount())
+                .addFlag(
+                        Metric.ARCHIVE_ENABLED,
+                        topology.getCluster().getChangeConsumers().archive() != null)
+                .addFlag(Metric.HISTORY_CONFLICT, readiness.hasHistoryConflict());
+        Member self = topology.findMember(status.nodeId());
+        if (self != null) {
+            samples.addValue(Metric.NODE_INFO, 1, self.id(), self.zone(), Release.CURRENT.version());
         }
-        return metrics;
+    }
+
+    private static void addTelemetry(MetricSamples samples, NodeTelemetry telemetry, Topology topology) {
+        NodeDelays delays = telemetry.delays();
+        samples.addMicros(Metric.EVENT_LOOP_LAG_SECONDS, delays.loopLagMicros())
+                .addMicros(Metric.SYNC_SECONDS, delays.syncMicros());
+        Map<String, List<Long>> microsByZone = new TreeMap<>();
+        for (NodeDelays.RoundTrip roundTrip : delays.roundTrips()) {
+            Member peer = topology.findMember(roundTrip.peerId());
+            if (peer != null) {
+                microsByZone
+                        .computeIfAbsent(peer.zone(), _ -> new ArrayList<>())
+                        .add(roundTrip.micros());
+            }
+        }
+        microsByZone.forEach((zone, micros) -> samples.addMicros(
+                Metric.PEER_ROUND_TRIP_SECONDS,
+                micros.stream().sorted().toList().get(micros.size() / 2),
+                zone));
+        ArchiveLag archive = telemetry.archiveLag();
+        if (archive != null) {
+            samples.addValue(Metric.ARCHIVE_LAG_SECONDS, archive.lagSeconds())
+                    .addFlag(Metric.ARCHIVE_FAILING, archive.isFailing());
+            if (archive.baseAgeSeconds() != null) {
+                samples.addValue(Metric.ARCHIVE_BASE_AGE_SECONDS, archive.baseAgeSeconds());
+            }
+        }
+        for (FeedLag lag : telemetry.feedLags()) {
+            String shard = Integer.toString(lag.shard());
+            samples.addValue(Metric.FEED_LAG_SECONDS, lag.lagSeconds(), lag.feedName(), shard)
+                    .addValue(Metric.FEED_RETENTION_SECONDS, lag.retentionSeconds(), lag.feedName(), shard);
+        }
     }
 }

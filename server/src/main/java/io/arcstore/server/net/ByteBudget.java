@@ -1,13 +1,15 @@
 package io.arcstore.server.net;
 
 import io.arcstore.node.port.MemoryBudget;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The bytes that several connections hold together. At the limit new work stops. */
+/** The bytes that several connections hold together. At the limit new work stops. It is thread-safe. */
 final class ByteBudget {
     private final long limitBytes;
     private final long largeResultLimitBytes;
-    private long usedBytes;
-    private long directBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong directBytes = new AtomicLong();
+    private final AtomicLong transitBytes = new AtomicLong();
 
     ByteBudget(MemoryBudget memory) {
         this.limitBytes = memory.getFrameBytes();
@@ -15,25 +17,35 @@ final class ByteBudget {
     }
 
     void addHeapBytes(long delta) {
-        usedBytes += delta;
+        usedBytes.addAndGet(delta);
     }
 
     void addDirectBytes(long delta) {
-        usedBytes += delta;
-        directBytes += delta;
+        usedBytes.addAndGet(delta);
+        directBytes.addAndGet(delta);
+    }
+
+    /** Counts results that are on their way from the loop of the node to an I/O thread. */
+    void addTransitBytes(long delta) {
+        usedBytes.addAndGet(delta);
+        transitBytes.addAndGet(delta);
+    }
+
+    boolean isExhaustedByTransitBytes() {
+        return transitBytes.get() >= limitBytes;
     }
 
     /** Returns whether large results must wait, which leaves the rest of the budget to other frames. */
     boolean blocksLargeResults() {
-        return usedBytes >= largeResultLimitBytes;
+        return usedBytes.get() >= largeResultLimitBytes;
     }
 
     boolean isExhausted() {
-        return usedBytes >= limitBytes;
+        return usedBytes.get() >= limitBytes;
     }
 
     /** Returns whether the direct buffers, which hold the small frames, alone reach the limit. */
     boolean isExhaustedByDirectBytes() {
-        return directBytes >= limitBytes;
+        return directBytes.get() >= limitBytes;
     }
 }

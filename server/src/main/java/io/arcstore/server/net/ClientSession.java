@@ -2,9 +2,16 @@ package io.arcstore.server.net;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Limits;
-import io.arcstore.node.port.ReplyChannel;
+import io.arcstore.model.compression.DictionarySet;
+import io.arcstore.node.NodeEndpoint;
 import io.arcstore.node.port.RequestHandler;
+import io.arcstore.node.read.ReadCaller;
+import io.arcstore.protocol.CallReport;
+import io.arcstore.protocol.DictionaryRequest;
+import io.arcstore.protocol.FeedPage;
+import io.arcstore.protocol.LookupResult;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.Response;
@@ -15,13 +22,17 @@ import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.ReplyBytes;
 import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.protocol.wire.ResponseFrame;
-import io.arcstore.server.monitoring.ProcessMetrics;
+import io.arcstore.server.audit.AuditEvent;
+import io.arcstore.server.audit.AuditLog;
+import io.arcstore.server.audit.SessionAuditor;
+import io.arcstore.server.monitoring.RequestMonitor;
 import io.arcstore.server.net.RequestBudget.Reservation;
 import io.arcstore.server.security.ClientAuthorizer;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +40,17 @@ import org.jspecify.annotations.Nullable;
  * the node sees it. While the client does not read its responses, its requests are neither read nor started; after that,
  * the results of its reads are replaced by OVERLOADED; and finally the connection times out. The node builds a large result
  * only after the previous one has left.
+ *
+ * <p>It belongs to the loop of its connection, which decodes and authorizes each request, and offers reads and probes to the {@link
+ * PublishedReader}. All other requests, and those that it declines, go through the {@link ClientChannel} to the loop of the node.
  */
-final class ClientSession implements Session, ReplyChannel {
-    private static final long PAUSE_UNSENT_BYTES = 256 << 10;
+final class ClientSession implements Session {
     private static final long MAX_UNSENT_BYTES = 32 << 20;
-    /** Whatever the other clients hold, one with less blocked output than this is read, and one without any gets results of this size. */
-    private static final long GUARANTEED_UNSENT_BYTES = 64 << 10;
+    /** Further reads go to the queue in the node, which serves the connections round-robin. */
+    private static final int MAX_PUBLISHED_READS = 32;
+
+    /** The heap of one counter or replica in a status, with its lists. */
+    private static final long STATUS_ELEMENT_BYTES = 256;
 
     private static final long CLOCK_SAMPLE_INTERVAL_MILLIS = 1000;
 
@@ -47,46 +63,58 @@ final class ClientSession implements Session, ReplyChannel {
             ErrorCode.OVERLOADED, "the node holds too many responses that clients have not read");
 
     private final Connection connection;
+    private final ConnectionLimit.Slot slot;
     private final Shared shared;
     private final ClientAuthorizer authorizer;
+    private final SessionAuditor auditor;
+    private final boolean isBulkWriter;
     private final ConnectionVersion version;
-    private final RequestClass requestClass;
-    private final long readTimeoutNanos;
+    private final ClientChannel channel;
     private final RequestBudget.Account account;
     private final ClientConcurrency.Client activity;
-    private final RequestScheduler.ConnectionQueue queue;
-    private final long startNanos = System.nanoTime();
+    private final ReplyCompression compression;
+    private int publishedReadCount;
     private long nextClockSampleMillis;
     private @Nullable Reservation largeFrameReservation;
     private @Nullable SignedHistory sentHistory;
 
     /** What all client sessions of a node have in common. */
     record Shared(
-            NodeLoop loop,
-            Consumer<Request> refusalListener,
+            NodeLoop nodeLoop,
+            Supplier<NodeEndpoint> node,
             RequestBudget requestBudget,
             RequestScheduler requestScheduler,
             ByteBudget outputBudget,
-            ProcessMetrics metrics,
+            BulkWriteClock bulkWriteClock,
+            RequestMonitor monitor,
+            AuditLog auditLog,
             RequestHandler requestHandler) {}
 
     ClientSession(
             Connection connection,
+            ConnectionLimit.Slot slot,
             Shared shared,
             Hello.Client hello,
             ClientAuthorizer authorizer,
             ConnectionVersion version) {
-        this.requestClass = Objects.requireNonNullElse(hello.requestClass(), RequestClass.MIXED);
-        this.readTimeoutNanos = hello.readTimeoutMillis() > 0
-                ? TimeUnit.MILLISECONDS.toNanos(hello.readTimeoutMillis())
-                : DEFAULT_READ_TIMEOUT_NANOS;
         this.version = version;
         this.authorizer = authorizer;
+        this.auditor = new SessionAuditor(
+                shared.auditLog(),
+                authorizer.getTokenName(),
+                connection.getRemoteAddress(),
+                () -> shared.node().get().getTopology());
         this.connection = connection;
+        this.slot = slot;
         this.shared = shared;
+        this.compression = new ReplyCompression(
+                () -> shared.node().get().getPublishedReader().listDictionaries());
         this.account = shared.requestBudget().createAccount();
-        this.activity = shared.loop().getEventLoop().getConcurrency().createClient();
-        this.queue = shared.requestScheduler().createQueue(connection::setReading);
+        this.activity = shared.nodeLoop().getEventLoop().getConcurrency().createClient();
+        // The import of an earlier release does not identify itself.
+        this.isBulkWriter = hello.isBulkWriter() || version.version() < Feature.BULK_WRITE_EXPIRY.getFormatVersion();
+        this.channel = new ClientChannel(
+                connection, shared, hello, compression, isBulkWriter ? shared.bulkWriteClock() : null);
     }
 
     @Override
@@ -94,10 +122,9 @@ final class ClientSession implements Session, ReplyChannel {
         return Frames.MAX_REQUEST_BYTES;
     }
 
-    /** Exceeds what one iteration can start, so that an overload queues in the node, where it can be refused. */
     @Override
     public int getMaxFramesPerIteration() {
-        return 4 * RequestScheduler.MAX_READS_PER_DISPATCH;
+        return ClientChannel.MAX_REQUESTS_PER_ITERATION;
     }
 
     @Override
@@ -123,7 +150,7 @@ final class ClientSession implements Session, ReplyChannel {
             throw e;
         }
         reservation.addElements(countElements(frame.request()));
-        shared.loop().runGuarded(() -> handleRequest(frame.callId(), frame.request(), reservation));
+        connection.getOwner().getLoop().runGuarded(() -> handleRequest(frame.callId(), frame.request(), reservation));
     }
 
     private void handleRequest(long callId, Request request, Reservation reservation) {
@@ -131,56 +158,58 @@ final class ClientSession implements Session, ReplyChannel {
             authorizer.checkRequest(request);
             version.checkRequest(request);
             checkElementCount(request);
+            checkConnectionLimit(request);
         } catch (ArcstoreException errorResponse) {
-            shared.refusalListener().accept(request);
+            auditor.recordRefusal(request, errorResponse.getCode());
+            shared.node().get().onRequestRefused(request);
             reservation.release();
             sendResponse(
                     callId,
                     Response.ErrorResponse.of(errorResponse.getCode(), String.valueOf(errorResponse.getMessage())));
             return;
         }
-        Call call = new Call(callId, request, reservation);
-        // A cancellation must not overtake its read.
-        if (call.isReadOrWrite() || request instanceof Request.CancelRead) {
-            queue.submitRequest(call);
+        if (request instanceof Request.ExpireBulkWrites expiry) {
+            reservation.release();
+            sendResponse(
+                    callId,
+                    shared.bulkWriteClock()
+                            .expireWrites(expiry, shared.node().get().getTopology()));
+            return;
+        }
+        if (request instanceof CallReport report) {
+            reservation.release();
+            sendResponse(callId, shared.monitor().acceptReport(report));
+            return;
+        }
+        if (request instanceof DictionaryRequest dictionaryRequest) {
+            reservation.release();
+            Response response = compression.handleRequest(dictionaryRequest);
+            sendResponse(callId, isOutputFull(response) ? TOO_MUCH_OUTPUT : response);
+            return;
+        }
+        Call call = new Call(callId, authorizer.filterRequest(request), reservation);
+        if (request instanceof Request.Probe
+                || (call.isRead() && !channel.isOutputBlocked() && publishedReadCount < MAX_PUBLISHED_READS)) {
+            publishedReadCount++;
+            shared.node().get().getPublishedReader().offerRequest(call.request, call);
         } else {
-            shared.requestHandler().handleRequest(authorizer.filterRequest(request), this, call);
+            call.forwardToNode();
         }
     }
 
     @Override
-    public boolean hasCapacity() {
-        return !shared.outputBudget().blocksLargeResults() && !connection.hasUnsentHeapFrame() && !isBehind();
-    }
-
-    @Override
-    public RequestClass getRequestClass() {
-        return requestClass;
-    }
-
-    @Override
-    public long getReadTimeoutNanos() {
-        return readTimeoutNanos;
-    }
-
-    @Override
-    public long getClockMillis() {
-        return 1 + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    }
-
-    @Override
-    public boolean isClosed() {
-        return connection.isClosed();
-    }
-
-    @Override
     public void onUnsentBytesChanged() {
-        queue.setBlocked(connection.isClosed() || isBehind());
+        channel.onOutputChanged();
+    }
+
+    @Override
+    public void onTick() {
+        slot.onTick();
     }
 
     @Override
     public void onClosed() {
-        queue.setBlocked(true);
+        channel.onOutputChanged();
         if (largeFrameReservation != null) {
             largeFrameReservation.release();
         }
@@ -194,14 +223,26 @@ final class ClientSession implements Session, ReplyChannel {
         return reservation;
     }
 
+    private void checkConnectionLimit(Request request) {
+        boolean isDataRequest = request instanceof Request.Read
+                || request instanceof Request.TentativeRead
+                || request instanceof Request.Probe
+                || request instanceof Request.Write;
+        if (!isDataRequest) {
+            slot.recordOtherRequest();
+        } else {
+            slot.requireDataAdmission();
+        }
+    }
+
     /** The budget admits a request by its frame, and its decoded elements can take several times as much while it is queued. */
     private static void checkElementCount(Request request) {
         int elementCount = countElements(request);
-        if (elementCount > Limits.MAX_BATCH_OPERATIONS) {
+        int maxCount = Limits.getMaxOperationCount(request instanceof Request.Write write && write.isRestore());
+        if (elementCount > maxCount) {
             throw new ArcstoreException(
                     ErrorCode.TOO_LARGE,
-                    "the request has " + elementCount + " operations or scans; the limit is "
-                            + Limits.MAX_BATCH_OPERATIONS);
+                    "the request has " + elementCount + " operations or scans; the limit is " + maxCount);
         }
     }
 
@@ -209,8 +250,25 @@ final class ClientSession implements Session, ReplyChannel {
         return switch (request) {
             case Request.Read read -> read.scans().size();
             case Request.TentativeRead tentative -> tentative.read().scans().size();
-            case Request.Write write -> write.mutations().size();
+            case Request.Write write ->
+                Math.max(
+                        write.mutations().size() + write.statements().size(),
+                        write.transaction() == null
+                                ? 0
+                                : write.transaction().seenPositions().size());
             default -> 0;
+        };
+    }
+
+    /** Returns whether {@code request} is a step of a page beside checkouts, which no cancellation can follow. */
+    private static boolean isSnapshotStep(Request request) {
+        return switch (request) {
+            case Request.TentativeRead tentative -> isSnapshotStep(tentative.read());
+            case Request.Read read ->
+                read.partitionStep() != null
+                        && read.partitionStep().snapshotQuery() != null
+                        && read.cancellationId() == 0;
+            default -> false;
         };
     }
 
@@ -218,27 +276,40 @@ final class ClientSession implements Session, ReplyChannel {
     private static boolean isDroppable(Response response) {
         return response instanceof Response.ReadResult
                 || response instanceof Response.TentativeResult
+                || response instanceof FeedPage
+                || response instanceof LookupResult
                 || response instanceof Response.TopologyResult
                 || response instanceof Response.NodeStatus;
     }
 
-    /** Returns whether the client reads too slowly to be given more. Output of this iteration alone does not count. */
-    private boolean isBehind() {
-        long limitBytes = shared.outputBudget().isExhausted() ? GUARANTEED_UNSENT_BYTES : PAUSE_UNSENT_BYTES;
-        return connection.getBlockedBytes() > limitBytes;
-    }
-
-    /** Frames on the heap do not count, because {@link #hasCapacity} has bounded them before they were built. */
+    /** Frames on the heap do not count, because {@link ClientChannel#hasCapacity} has bounded them before they were built. */
     private boolean isOutputFull(Response response) {
         return connection.getUnsentDirectBytes() > MAX_UNSENT_BYTES
                 || (shared.outputBudget().isExhaustedByDirectBytes()
-                        && (connection.getBlockedBytes() > 0 || getResultBytes(response) > GUARANTEED_UNSENT_BYTES));
+                        && (connection.getBlockedBytes() > 0
+                                || getResultBytes(response) > ClientChannel.GUARANTEED_UNSENT_BYTES));
+    }
+
+    /** Returns the heap that {@code response} holds until the loop of the socket has encoded it, or 0 if that is small. */
+    private static long estimateHeapBytes(Response response) {
+        return switch (response) {
+            case Response.PartitionResult result -> ReplyBytes.sumResults(result.results());
+            case Response.NodeStatus status ->
+                STATUS_ELEMENT_BYTES
+                        * (status.counters().size() + status.replicas().size());
+            // The placements themselves are shared with the topology.
+            case Response.TopologyResult result ->
+                (long) Long.BYTES * result.delta().placements().size();
+            default -> getResultBytes(response);
+        };
     }
 
     private static long getResultBytes(Response response) {
         return switch (response) {
-            case Response.ReadResult result -> ReplyBytes.sumResults(result.results());
+            case Response.ReadResult result -> ReplyBytes.sumResult(result);
             case Response.TentativeResult tentative -> getResultBytes(tentative.result());
+            case FeedPage page -> page.countBytes();
+            case LookupResult result -> ReplyBytes.sumDocuments(result.documents());
             default -> 0;
         };
     }
@@ -246,43 +317,58 @@ final class ClientSession implements Session, ReplyChannel {
     private void sendResponse(long callId, Response response) {
         // On a connection for small requests, TOO_LARGE only redirects the client to its other connection.
         if (response instanceof Response.ErrorResponse errorResponse
-                && !(requestClass == RequestClass.SMALL && errorResponse.code() == ErrorCode.TOO_LARGE)) {
-            shared.metrics().countError(errorResponse.code().name());
+                && !(channel.getRequestClass() == RequestClass.SMALL && errorResponse.code() == ErrorCode.TOO_LARGE)) {
+            shared.monitor().countError(errorResponse.code());
         }
         SignedHistory history = authorizer.signHistory();
+        if (history != null) {
+            history = history.withProvisionalEpoch(shared.node().get().getProvisionalEpoch());
+        }
+        List<Long> dictionaryHashes = compression.updateOffer(getOfferedDictionaries());
         ResponseFrame frame = new ResponseFrame(
                 callId,
-                version.downgradeResponse(response),
+                version.downgradeResponse(compression.compressResponse(response)),
                 Objects.equals(history, sentHistory) ? null : history,
-                sampleClock(response));
+                sampleClock(response),
+                dictionaryHashes);
         sentHistory = history;
         connection.send(output -> Frames.writeFrame(Frames.RESPONSE, frame, output));
         connection.flushIfLarge();
     }
 
+    private DictionarySet getOfferedDictionaries() {
+        return version.isEnabled(Feature.COMPRESSED_REPLIES) && authorizer.mayReadAllRoots()
+                ? shared.node().get().getPublishedReader().getDictionarySet()
+                : DictionarySet.EMPTY;
+    }
+
     /** Every refusal has the clock, since its cause may be a deadline that the client has derived from an old sample. */
     private long sampleClock(Response response) {
-        long clockMillis = getClockMillis();
+        long clockMillis = channel.getClockMillis();
         boolean isDue = clockMillis >= nextClockSampleMillis || response instanceof Response.ErrorResponse;
-        if (!isDue || version.version() < Request.Write.DEADLINE_VERSION) {
+        if (!isDue) {
             return 0;
         }
         nextClockSampleMillis = clockMillis + CLOCK_SAMPLE_INTERVAL_MILLIS;
         return clockMillis;
     }
 
-    /** One authorized request, until its response. */
-    private final class Call implements RequestScheduler.WaitingRequest, Consumer<Response> {
+    /** One authorized request, until its response. The methods of a waiting request, and {@link #accept}, run on the loop of the node. */
+    private final class Call implements ReadCaller, RequestScheduler.WaitingRequest, Consumer<Response> {
         private final long arrivalNanos = System.nanoTime();
         private final long callId;
         private final Request request;
         private final Reservation reservation;
+        private final List<AuditEvent> auditEvents;
+        private ClientChannel.@Nullable Validation validation;
         private @Nullable Runnable onAnswered;
+        private long queueNanos = RequestMonitor.NOT_QUEUED;
 
         Call(long callId, Request request, Reservation reservation) {
             this.callId = callId;
             this.request = request;
             this.reservation = reservation;
+            this.auditEvents = auditor.listEvents(request);
         }
 
         boolean isReadOrWrite() {
@@ -294,6 +380,45 @@ final class ClientSession implements Session, ReplyChannel {
             return request instanceof Request.Read || request instanceof Request.TentativeRead;
         }
 
+        void forwardToNode() {
+            if (request instanceof Request.Write write) {
+                validation = channel.validateWrite(write, shared.node().get().getTopology());
+            }
+            // A cancellation must not overtake its read.
+            if (isReadOrWrite() || request instanceof Request.CancelRead) {
+                channel.submitRequest(this, isSnapshotStep(request));
+            } else {
+                channel.forwardRequest(() -> shared.requestHandler().handleRequest(request, channel, this));
+            }
+        }
+
+        @Override
+        public RequestClass getRequestClass() {
+            return channel.getRequestClass();
+        }
+
+        @Override
+        public boolean acceptsCompression() {
+            return compression.isRequested();
+        }
+
+        @Override
+        public void postTask(Runnable task) {
+            connection.postTask(task);
+        }
+
+        @Override
+        public void onResponse(Response response) {
+            publishedReadCount--;
+            finishCall(response);
+        }
+
+        @Override
+        public void onDeclined() {
+            publishedReadCount--;
+            forwardToNode();
+        }
+
         @Override
         public long getArrivalNanos() {
             return arrivalNanos;
@@ -302,26 +427,42 @@ final class ClientSession implements Session, ReplyChannel {
         @Override
         public void start(Runnable listener) {
             onAnswered = listener;
-            shared.requestHandler().handleRequest(request, ClientSession.this, this);
+            queueNanos = System.nanoTime() - arrivalNanos;
+            channel.startRequest(validation, () -> shared.requestHandler().handleRequest(request, channel, this));
         }
 
         @Override
         public void refuse() {
-            shared.refusalListener().accept(request);
+            shared.node().get().onRequestRefused(request);
             accept(WAIT_EXPIRED);
         }
 
         @Override
         public void accept(Response response) {
-            reservation.release();
             if (onAnswered != null) {
                 onAnswered.run();
             }
+            long resultBytes = estimateHeapBytes(response);
+            if (resultBytes > 0 && isDroppable(response) && channel.isTransitFull()) {
+                channel.returnResponse(0, () -> finishCall(TOO_MUCH_OUTPUT));
+            } else {
+                channel.returnResponse(resultBytes, () -> finishCall(response));
+            }
+            if (isRead()) {
+                channel.expediteResponses();
+            }
+        }
+
+        private void finishCall(Response response) {
+            reservation.release();
+            auditor.recordResponse(request, auditEvents, response);
             if (isReadOrWrite()) {
-                shared.metrics().recordDuration(!isRead(), arrivalNanos);
+                shared.monitor().recordRequest(request, response, getRequestClass(), arrivalNanos, queueNanos);
             }
             boolean isDropped = isDroppable(response) && isOutputFull(response);
-            sendResponse(callId, isDropped ? TOO_MUCH_OUTPUT : authorizer.filterResponse(response));
+            sendResponse(
+                    callId,
+                    isDropped ? TOO_MUCH_OUTPUT : version.filterResponse(request, authorizer.filterResponse(response)));
         }
     }
 }

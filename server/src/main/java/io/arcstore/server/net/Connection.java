@@ -6,13 +6,17 @@ import io.arcstore.protocol.wire.MalformedMessageException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One socket: it splits the input into frames for its {@link Session}, and batches the output of a loop iteration. Output
  * may be added before the socket is connected. Timeouts count ticks, so a pause of this process closes nothing.
+ *
+ * <p>It belongs to one loop at a time, and can move to another. Other threads reach it through {@link #postTask}.
  */
 final class Connection extends ByteToMessageDecoder {
     static final int LARGE_FRAME_BYTES = 64 << 10;
@@ -43,9 +49,12 @@ final class Connection extends ByteToMessageDecoder {
 
     private static final int MIN_SHARED_BYTES = 512;
 
-    private final ConnectionSet connections;
-    private final NodeLoop loop;
+    private final AtomicInteger recentFrameCount = new AtomicInteger();
     private final Queue<Output> fullBuffers = new ArrayDeque<>();
+    private volatile ConnectionSet connections;
+    /** Set by the previous loop, and cleared by the next one after it has set {@link #connections}. */
+    private volatile boolean isMoving;
+
     private Session session;
     private ByteBudget outputBudget;
     private @Nullable SocketChannel channel;
@@ -64,14 +73,14 @@ final class Connection extends ByteToMessageDecoder {
     private boolean isWritingSlice;
     private boolean isFlushRequested;
     private boolean isInputDiscarded;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     /** {@code heldBytes} become free when {@code buffer} has left. The last slice of a frame holds all of it. */
     private record Output(ByteBuf buffer, boolean isSlice, int heldBytes) {}
 
     Connection(ConnectionSet connections, ByteBudget outputBudget, Session session) {
         this.connections = connections;
-        this.loop = connections.getLoop();
+
         this.outputBudget = outputBudget;
         this.session = session;
         connections.add(this);
@@ -86,6 +95,77 @@ final class Connection extends ByteToMessageDecoder {
         outputBudget = newBudget;
         session = newSession;
         isEstablished = true;
+    }
+
+    ConnectionSet getOwner() {
+        return connections;
+    }
+
+    /** If the caller runs on {@code loop}, a true result stays valid until its task ends. */
+    boolean isOwnedBy(NodeLoop loop) {
+        return !isMoving && connections.getLoop().equals(loop);
+    }
+
+    /** Runs {@code task} on the loop that owns the connection by then. Any thread may call it. */
+    void postTask(Runnable task) {
+        NodeLoop loop = connections.getLoop();
+        loop.postInput(() -> {
+            if (isOwnedBy(loop)) {
+                task.run();
+            } else {
+                postTask(task);
+            }
+        });
+    }
+
+    /** Moves the connection to the loop of {@code target}, unless its socket has output pending. Any thread may call it. */
+    void requestMove(ConnectionSet target) {
+        postTask(() -> moveTo(target));
+    }
+
+    /** Returns the number of frames received since the last call. Any thread may call it. */
+    int takeFrameCount() {
+        return recentFrameCount.getAndSet(0);
+    }
+
+    /** Like {@link #requestMove}, at once. The caller runs on {@code loop}. */
+    void moveIfOwnedBy(NodeLoop loop, ConnectionSet target) {
+        if (isOwnedBy(loop)) {
+            moveTo(target);
+        }
+    }
+
+    private void moveTo(ConnectionSet target) {
+        flush();
+        SocketChannel socket = channel;
+        if (socket == null
+                || !socket.isActive()
+                || isClosed
+                || unsentBytes > 0
+                || isWritingSlice
+                || target.equals(connections)
+                || !session.prepareMove(target)) {
+            return;
+        }
+        isMoving = true;
+        connections.remove(this);
+        // This listener precedes the first event on the next loop.
+        ChannelPromise registration = socket.newPromise().addListener(result -> finishMove(target, result.cause()));
+        var _ = socket.deregister().addListener(_ -> {
+            var _ = target.getLoop().getEventLoop().register(registration);
+        });
+    }
+
+    private void finishMove(ConnectionSet target, @Nullable Throwable failure) {
+        connections = target;
+        isMoving = false;
+        if (failure != null) {
+            closeAfterFailure(failure);
+        } else if (!isClosed) {
+            target.add(this);
+            session.onMoved();
+            flush();
+        }
     }
 
     boolean isEstablished() {
@@ -153,13 +233,19 @@ final class Connection extends ByteToMessageDecoder {
         }
         if (!isFlushRequested) {
             isFlushRequested = true;
-            loop.requestFlush(this);
+            connections.getLoop().requestFlush(this);
         }
     }
 
-    void flush() {
+    void flushIfOwnedBy(NodeLoop loop) {
+        if (isOwnedBy(loop)) {
+            flush();
+        }
+    }
+
+    private void flush() {
         isFlushRequested = false;
-        if (isClosed || channel == null) {
+        if (isClosed || isMoving || channel == null) {
             return;
         }
         queueOpenBuffer();
@@ -168,7 +254,7 @@ final class Connection extends ByteToMessageDecoder {
 
     /** Sends a large output before the iteration ends, while the kernel can still copy it from the processor's cache. */
     void flushIfLarge() {
-        if (unsentBytes >= EARLY_FLUSH_BYTES && blockedBytes == 0 && !isClosed && channel != null) {
+        if (unsentBytes >= EARLY_FLUSH_BYTES && blockedBytes == 0 && !isClosed && !isMoving && channel != null) {
             writeFullBuffers(channel);
         }
     }
@@ -177,12 +263,15 @@ final class Connection extends ByteToMessageDecoder {
         while (!fullBuffers.isEmpty() && !isWritingSlice) {
             Output output = fullBuffers.remove();
             isWritingSlice = output.isSlice();
-            var _ = socket.write(output.buffer()).addListener(_ -> {
+            var _ = socket.write(output.buffer()).addListener(write -> {
                 outputTicks = 0;
                 blockedBytes = Math.max(0, blockedBytes - output.heldBytes());
                 addUnsentBytes(output, -output.heldBytes());
-                if (output.isSlice()) {
-                    loop.schedule(0, this::writeNextSlice);
+                if (!write.isSuccess()) {
+                    // Frames have no checksum, so the receiver would take later output for the missing bytes.
+                    closeAfterFailure(write.cause());
+                } else if (output.isSlice()) {
+                    connections.getLoop().schedule(0, this::writeNextSlice);
                 }
             });
         }
@@ -217,6 +306,16 @@ final class Connection extends ByteToMessageDecoder {
         }
     }
 
+    /** Closes the socket below any TLS handler, which would keep it for seconds. Any thread may call it. */
+    void abortSocket(Channel socket) {
+        postTask(() -> {
+            // A refusal that explains the closing may be waiting for the end of the iteration.
+            flush();
+            ChannelHandlerContext first = socket.pipeline().firstContext();
+            var _ = first == null ? socket.close() : first.close();
+        });
+    }
+
     void closeWithWarning(String reason) {
         if (!isClosed) {
             logWarning(reason);
@@ -224,8 +323,13 @@ final class Connection extends ByteToMessageDecoder {
         }
     }
 
+    @Nullable
+    SocketAddress getRemoteAddress() {
+        return channel == null ? null : channel.remoteAddress();
+    }
+
     void logWarning(String reason) {
-        connections.logWarning("connection with " + (channel == null ? null : channel.remoteAddress()) + ": " + reason);
+        connections.logWarning("connection with " + getRemoteAddress() + ": " + reason);
     }
 
     void close() {
@@ -247,6 +351,7 @@ final class Connection extends ByteToMessageDecoder {
     }
 
     void checkTimeouts() {
+        session.onTick();
         boolean delaysOthers =
                 outputBudget.isExhausted() || (outputBudget.blocksLargeResults() && blockedBytes > LARGE_FRAME_BYTES);
         long outputTimeoutTicks = delaysOthers ? 1 + blockedBytes / MIN_OUTPUT_BYTES_PER_TICK : TRANSFER_TIMEOUT_TICKS;
@@ -312,6 +417,10 @@ final class Connection extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        closeAfterFailure(cause);
+    }
+
+    private void closeAfterFailure(Throwable cause) {
         if (cause.getCause() instanceof SSLException failure) {
             closeWithWarning("TLS failed: " + failure.getMessage()
                     + "; check the authority, the host and the expiry of both certificates");
@@ -376,9 +485,15 @@ final class Connection extends ByteToMessageDecoder {
         }
     }
 
+    /** Adds a frame or an HTTP request to the load of this connection and of its loop. */
+    void countFrame() {
+        recentFrameCount.incrementAndGet();
+        connections.getLoop().getEventLoop().countFrame();
+    }
+
     private void deliverFrame(ByteBuf body) {
         inputTicks = 0;
-        loop.getEventLoop().countFrame();
+        countFrame();
         if (++iterationFrameCount == session.getMaxFramesPerIteration()) {
             updateAutoRead();
         }

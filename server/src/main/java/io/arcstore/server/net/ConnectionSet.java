@@ -3,22 +3,24 @@ package io.arcstore.server.net;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The open connections of a node. It runs their timeouts, and limits the rate at which they can fill the log. */
+/** The open connections of one loop. It runs their timeouts, and limits the rate at which they can fill the log. */
 final class ConnectionSet {
+
+    static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int MAX_WARNINGS_PER_TICK = 5;
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionSet.class);
 
     private final NodeLoop loop;
-    private final int maxConnectionCount;
+
     private final Set<Connection> connections = new HashSet<>();
     private int warningCount;
 
-    ConnectionSet(NodeLoop loop, int maxConnectionCount) {
-        this.maxConnectionCount = maxConnectionCount;
+    ConnectionSet(NodeLoop loop) {
         this.loop = loop;
     }
 
@@ -34,10 +36,6 @@ final class ConnectionSet {
         connections.remove(connection);
     }
 
-    boolean isFull() {
-        return connections.size() >= maxConnectionCount;
-    }
-
     /** Logs {@code message}, which may quote the remote side, on one line. */
     void logWarning(String message) {
         if (++warningCount <= MAX_WARNINGS_PER_TICK) {
@@ -45,8 +43,9 @@ final class ConnectionSet {
         }
     }
 
-    void onTick() {
+    void startTicking() {
         warningCount = 0;
         List.copyOf(connections).forEach(Connection::checkTimeouts);
+        loop.schedule(TICK_NANOS, this::startTicking);
     }
 }

@@ -1,62 +1,92 @@
 package io.arcstore.server.net;
 
-import io.arcstore.model.AccessToken;
 import io.arcstore.model.ArcstoreException;
-import io.arcstore.model.ClusterState;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
-import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.NodeEndpoint;
+import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.wire.FormatVersions;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
-import java.util.List;
 
 /** The protocol version of an accepted connection, which is the newest that both sides know. */
 record ConnectionVersion(int version, NodeEndpoint node) {
+    private static final String PROVISIONAL_REFUSAL =
+            "the node has recovered without the controller, and serves clients before release 0.4.0 only once that is back";
+
     /** Throws INVALID_REQUEST if either side is a node that needs a newer version. */
     static ConnectionVersion negotiate(Frames.VersionedHello offer, NodeEndpoint node) {
         int version = Math.min(offer.version(), Release.CURRENT.formatVersion());
         if (offer.hello() instanceof Hello.Peer peer) {
             requireNodeVersion(
                     version,
-                    Math.max(peer.requiredVersion(), getClusterVersion(node).required()));
+                    Math.max(peer.requiredVersion(), getClusterVersion(node).getRequiredProtocolVersion()));
         }
         return new ConnectionVersion(version, node);
     }
 
     static ClusterVersion getClusterVersion(NodeEndpoint node) {
         Topology topology = node.getTopology();
-        return topology == null ? ClusterVersion.INITIAL : topology.getCluster().getVersion();
+        return topology == null
+                ? ClusterVersion.of(Release.MINIMUM)
+                : topology.getCluster().getVersion();
+    }
+
+    /** Returns whether both the cluster and the other side have {@code feature}. */
+    boolean isEnabled(Feature feature) {
+        Topology topology = node.getTopology();
+        return version >= feature.getFormatVersion() && topology != null && topology.isEnabled(feature);
     }
 
     HelloReply createReply(String nodeId) {
         return new HelloReply.Accepted(nodeId, version);
     }
 
-    /** Throws if {@code request} uses what the cluster has not enabled, or would add a node that is too old. */
+    /** Throws if {@code request} uses what the cluster has not enabled, would add a node that is too old, or could use a fork unnoticed. */
     void checkRequest(Request request) {
+        if (mayUseUndetectedFork(request)) {
+            throw new ArcstoreException(ErrorCode.UNAVAILABLE, PROVISIONAL_REFUSAL);
+        }
         ClusterVersion cluster = getClusterVersion(node);
         if (node.getTopology() != null) {
             requireEnabled(request, cluster);
         }
         if (request instanceof ControllerRequest.ChangeMembers change
                 && change.change() instanceof ControllerRequest.AddNodes) {
-            requireNodeVersion(version, cluster.required());
+            requireNodeVersion(version, cluster.getRequiredProtocolVersion());
         }
     }
 
+    /** Returns {@code response}, or a refusal if the node has recovered provisionally since {@link #checkRequest}. */
+    Response filterResponse(Request request, Response response) {
+        if (!mayUseUndetectedFork(request)) {
+            return response;
+        }
+        return Response.ErrorResponse.of(
+                request instanceof Request.Write ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+                PROVISIONAL_REFUSAL);
+    }
+
+    /** An older client ignores the provisional epoch of a response, so it would accept old documents after it has seen a later epoch. */
+    private boolean mayUseUndetectedFork(Request request) {
+        return version < Feature.PROVISIONAL_RECOVERY.getFormatVersion()
+                && node.getProvisionalEpoch() != 0
+                && (request instanceof Request.Read
+                        || request instanceof Request.TentativeRead
+                        || request instanceof Request.Write
+                        || request instanceof BackupRequest);
+    }
+
     /** A client can learn of the end of a finalization before this node does. It retries after UNAVAILABLE. */
-    static void requireEnabled(Request received, ClusterVersion cluster) {
-        // deadlineMillis is neither logged nor forwarded, so it depends only on the version of the connection.
-        Request request =
-                received instanceof Request.Write write ? write.withDeadline(Request.Write.NO_DEADLINE) : received;
+    static void requireEnabled(Object request, ClusterVersion cluster) {
         if (!FormatVersions.isSupported(request, cluster.enabled())) {
             throw new ArcstoreException(
                     FormatVersions.isSupported(request, cluster.required())
@@ -66,11 +96,22 @@ record ConnectionVersion(int version, NodeEndpoint node) {
         }
     }
 
-    /** Returns what the client can decode. A refusal with a code that it does not know becomes UNAVAILABLE. */
+    /** Returns what the client can decode. A refusal with a code that it does not know becomes UNAVAILABLE, unless a retry is useless. */
     Response downgradeResponse(Response response) {
-        Response downgraded = FormatVersions.downgradeValue(omitUnsupportedTokens(response), version);
+        // An earlier gateway would cache the permissions without their expiry time.
+        if (version < Feature.TOKEN_EXPIRY.getFormatVersion()
+                && response instanceof CredentialResponse.Permissions permissions
+                && permissions.token().hasExpiry()) {
+            return Response.ErrorResponse.of(
+                    ErrorCode.UNAUTHENTICATED,
+                    "a token with an expiry time needs a gateway or command of release 0.4.0");
+        }
+        Response downgraded = FormatVersions.downgradeValue(response, Release.toFormatVersion(version));
         if (downgraded != null) {
             return downgraded;
+        }
+        if (response instanceof Response.ErrorResponse error && error.code() == ErrorCode.UNIQUE_VIOLATION) {
+            return downgradeResponse(error.withCode(ErrorCode.INVALID_REQUEST));
         }
         return response instanceof Response.ErrorResponse errorResponse
                         && errorResponse.code() != ErrorCode.OUTCOME_UNKNOWN
@@ -80,29 +121,12 @@ record ConnectionVersion(int version, NodeEndpoint node) {
                         "the response needs a client of release " + Release.CURRENT.version());
     }
 
-    /** A token with a newer role must not keep an older client from reading the topology. */
-    private Response omitUnsupportedTokens(Response response) {
-        if (!(response instanceof Response.TopologyResult(TopologyDelta delta)) || delta.cluster() == null) {
-            return response;
-        }
-        ClusterState cluster = delta.cluster();
-        List<AccessToken> tokens = cluster.tokens().stream()
-                .filter(token -> FormatVersions.isSupported(token.role(), version))
-                .toList();
-        return new Response.TopologyResult(new TopologyDelta(
-                delta.clusterId(),
-                delta.baseEpoch(),
-                delta.epoch(),
-                cluster.redactForClient(cluster.settings().rootDepths(), tokens),
-                delta.placements()));
-    }
-
     private static void requireNodeVersion(int version, int requiredVersion) {
         if (version < requiredVersion) {
             throw new ArcstoreException(
                     ErrorCode.INVALID_REQUEST,
                     "protocol version is " + version + ", but the nodes of this cluster need " + requiredVersion
-                            + "; use the newer release");
+                            + "; run release " + Release.CURRENT.version() + " on this node");
         }
     }
 }

@@ -2,35 +2,47 @@ package io.arcstore.server.net;
 
 import io.arcstore.client.SystemClockScheduler;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * The one thread that runs a node and all of its sockets. An iteration reads the ready sockets, runs the deferred tasks,
- * then flushes each connection that has output. Peers get theirs after each round of tasks, because other requests wait
- * for it. After the first failure it runs no further task.
+ * An event loop of a node: the one that runs the node and the sockets of its peers, or an I/O thread with sockets of clients. An iteration
+ * reads the ready sockets and the input from other loops, runs the deferred tasks, then flushes each connection that has output. Peers
+ * get theirs after each round of tasks, because other requests wait for it. After the first failure no loop of the node runs a further task.
  */
 public final class NodeLoop implements SystemClockScheduler, Executor, AutoCloseable {
     /** Tasks that keep deferring further tasks yield to the sockets after this many rounds. */
     private static final int MAX_DEFERRED_ROUNDS = 8;
 
-    /** The time between two syncs of the log while many clients are active; see journal/event-loop.md. */
-    private static final long CONCURRENT_SYNC_INTERVAL_NANOS = 2_500_000;
+    private static final double UTILIZATION_DECAY_PER_SECOND = 0.05;
 
-    private final PacedEventLoop eventLoop = new PacedEventLoop();
+    private final PacedEventLoop eventLoop;
+    private final List<NodeLoop> ioLoops = new CopyOnWriteArrayList<>();
+    private final AtomicBoolean isStopped;
     private final Consumer<Throwable> onFailure;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
     private final Queue<Connection> unflushedPeerConnections = new ArrayDeque<>();
     private final Runnable iterationEnd = this::finishIteration;
     private boolean isIterationEndQueued;
-    private volatile boolean isStopped;
+    private double meanUtilization;
+    private double peakUtilization;
 
     /** {@code onFailure} receives each exception of a task, and each one passed to {@link #reportFailure}. */
     public NodeLoop(Consumer<Throwable> onFailure) {
+        this("arcstore-node", new ClientConcurrency(System.nanoTime()), new AtomicBoolean(), onFailure);
+    }
+
+    private NodeLoop(
+            String threadName, ClientConcurrency concurrency, AtomicBoolean isStopped, Consumer<Throwable> onFailure) {
+        this.eventLoop = new PacedEventLoop(threadName, concurrency, this::runGuarded);
+        this.isStopped = isStopped;
         this.onFailure = onFailure;
     }
 
@@ -45,34 +57,66 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
         var _ = eventLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
     }
 
+    @Override
+    public double getUtilization() {
+        return peakUtilization;
+    }
+
+    /** Records that the thread of this loop has run for {@code cpuNanos} of the last {@code sampleNanos}. */
+    void recordCpuTime(long cpuNanos, long sampleNanos) {
+        double seconds = sampleNanos / 1e9;
+        meanUtilization += Math.min(1, 2 * seconds) * ((double) cpuNanos / sampleNanos - meanUtilization);
+        peakUtilization = Math.max(meanUtilization, peakUtilization - UTILIZATION_DECAY_PER_SECOND * seconds);
+    }
+
     /** Runs {@code task} on the loop, unless the loop has stopped. Any thread may call it. */
     @Override
     public void execute(Runnable task) {
         try {
             eventLoop.execute(() -> runGuarded(task));
         } catch (RejectedExecutionException e) {
-            if (!isStopped) {
+            if (!isStopped.get()) {
                 throw e;
             }
         }
     }
 
     /** Returns the least time between two syncs of the log at the current load. Any thread may call it. */
-    public long getMinSyncIntervalNanos() {
-        return eventLoop.getConcurrency().scaleInterval(CONCURRENT_SYNC_INTERVAL_NANOS);
+    public long getMinSyncIntervalNanos(double logRecordsPerSecond) {
+        ClientConcurrency concurrency = eventLoop.getConcurrency();
+        return concurrency.scaleInterval(
+                SyncIntervalPolicy.computeIntervalNanos(concurrency.getFramesPerSecond(), logRecordsPerSecond));
+    }
+
+    /** Runs no further task of the node, and sends no further frame. Any thread may call it. */
+    public void stopTasks() {
+        isStopped.set(true);
     }
 
     /** Stops the node for good. Any thread may call it. */
     public void reportFailure(Throwable failure) {
-        isStopped = true;
+        stopTasks();
         onFailure.accept(failure);
     }
 
-    /** Closes every socket and waits for the thread to end. */
+    /** Closes every socket and waits for the threads to end. */
     @Override
     public void close() {
-        isStopped = true;
+        stopTasks();
         var _ = eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+        ioLoops.forEach(NodeLoop::close);
+    }
+
+    /** Returns a further loop, which fails and closes together with this one. */
+    NodeLoop createIoLoop() {
+        NodeLoop ioLoop = new NodeLoop("arcstore-io", eventLoop.getConcurrency(), isStopped, onFailure);
+        ioLoops.add(ioLoop);
+        return ioLoop;
+    }
+
+    /** Runs {@code task} like the input of a socket: in order, after the next poll. Any thread may call it, and bounds what it has pending. */
+    void postInput(Runnable task) {
+        eventLoop.postInput(task);
     }
 
     PacedEventLoop getEventLoop() {
@@ -81,7 +125,7 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
 
     /** Runs code of the node. Netty would log its exception and carry on with a broken invariant. */
     void runGuarded(Runnable task) {
-        if (!isStopped) {
+        if (!isStopped.get()) {
             try {
                 task.run();
             } catch (Throwable failure) {
@@ -96,15 +140,15 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
     }
 
     private void queueIterationEnd() {
-        if (!isIterationEndQueued && !isStopped) {
+        if (!isIterationEndQueued && !isStopped.get()) {
             isIterationEndQueued = true;
             eventLoop.execute(iterationEnd);
         }
     }
 
     private void flushConnections(Queue<Connection> connections) {
-        while (!isStopped && !connections.isEmpty()) {
-            connections.remove().flush();
+        while (!isStopped.get() && !connections.isEmpty()) {
+            connections.remove().flushIfOwnedBy(this);
         }
     }
 

@@ -8,22 +8,26 @@ import io.arcstore.node.NodeEndpoint;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.RequestHandler;
 import io.arcstore.node.port.Transport;
+import io.arcstore.protocol.NodeTelemetry;
 import io.arcstore.protocol.wire.Frames;
 import io.arcstore.protocol.wire.Hello;
 import io.arcstore.protocol.wire.HelloReply;
 import io.arcstore.protocol.wire.MalformedMessageException;
-import io.arcstore.server.http.HttpService;
-import io.arcstore.server.monitoring.NodeHttpApplication;
+import io.arcstore.server.audit.AuditEvent;
+import io.arcstore.server.audit.AuditLog;
+import io.arcstore.server.http.DescriptorLimit;
+import io.arcstore.server.monitoring.Metric;
 import io.arcstore.server.monitoring.ProcessMetrics;
+import io.arcstore.server.monitoring.RequestMonitor;
 import io.arcstore.server.security.ClientAuthorizer;
 import io.arcstore.server.security.NodeCredentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
@@ -34,25 +38,22 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The sockets of a node: one port for clients and peers, and the connections that the node opens. */
+/** The sockets of a node: one port for clients and peers, and the connections that the node opens. Clients may move to an {@link IoThreadPool} after their hello. */
 public final class NodeNetwork {
-    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-    /** Without it, the kernel takes megabytes for a client that has stopped reading. Bytes in flight do not count. */
-    private static final long MAX_CLIENT_SOCKET_UNSENT_BYTES = 512 << 10;
 
     private final NodeLoop loop;
     private final Member self;
     private final NodeCredentials credentials;
-    private final HttpService<NodeEndpoint> http;
+    private final NodeHttp http;
     private final ConnectionSet connections;
+    private final ConnectionLimit connectionLimit;
+    private final IoThreadPool ioThreads;
     private final PeerTransport transport;
     private final ClientSession.Shared clients;
-    private @Nullable NodeEndpoint node;
+    private volatile @Nullable NodeEndpoint node;
     private Consumer<String> announcementListener = _ -> {};
 
     public NodeNetwork(NodeConfiguration configuration, NodeLoop loop, RequestHandler requestHandler) {
@@ -60,20 +61,44 @@ public final class NodeNetwork {
         this.loop = loop;
         self = configuration.member();
         credentials = configuration.credentials();
-        connections = new ConnectionSet(loop, memory.getConnectionCount());
+        connections = new ConnectionSet(loop);
         transport = new PeerTransport(self, connections, credentials, memory, this::getNode);
         ProcessMetrics metrics = new ProcessMetrics(credentials.findTls());
-        http = new NodeHttpApplication(
-                        this::getNode, requestHandler, loop, credentials, metrics, configuration.dataDirectory())
-                .createService();
+        connectionLimit =
+                new ConnectionLimit(DescriptorLimit.limitConnectionCount(memory.getConnectionCount()), metrics);
+        ioThreads = new IoThreadPool(connections, configuration.heapBytes());
+        metrics.registerGauge(Metric.IO_THREADS, ioThreads::getThreadCount);
         clients = new ClientSession.Shared(
                 loop,
-                request -> getNode().onRequestRefused(request),
+                this::getNode,
                 new RequestBudget(memory.getRequestBytes()),
                 new RequestScheduler(loop),
                 new ByteBudget(memory),
-                metrics,
+                new BulkWriteClock(),
+                new RequestMonitor(metrics, loop, this::getNode),
+                new AuditLog(configuration.dataDirectory().resolve("audit")),
                 requestHandler);
+        http = new NodeHttp(configuration, clients, ioThreads);
+    }
+
+    /** Ends the threads that have served HTTP requests. The sockets close with the loop. */
+    public void closeHttp() {
+        http.close();
+    }
+
+    /** Writes the queued audit records. It is called after the loop has ended. */
+    public void closeAuditLog() {
+        clients.auditLog().close();
+    }
+
+    /** Only the event loop calls it. */
+    public NodeTelemetry collectTelemetry() {
+        return clients.monitor().collectTelemetry();
+    }
+
+    /** Assumes that the previous process of this node has relayed a bulk write just before its end. */
+    public void assumeRecentRelay() {
+        clients.bulkWriteClock().recordRelay();
     }
 
     public Transport getTransport() {
@@ -106,6 +131,8 @@ public final class NodeNetwork {
     public void attachNode(NodeEndpoint endpoint) {
         node = endpoint;
         transport.closeIdleLinks();
+        connections.startTicking();
+        ioThreads.startSampling();
         runTick();
     }
 
@@ -132,15 +159,12 @@ public final class NodeNetwork {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        if (connections.isFull()) {
-                            connections.logWarning("too many connections; refused " + channel.remoteAddress());
-                            var _ = channel.close();
-                        } else {
-                            channel.pipeline()
-                                    .addLast(
-                                            new ProtocolDetector(credentials.findTls(), http),
-                                            new HelloSession(channel).connection);
-                        }
+
+                        HelloSession hello = new HelloSession(channel);
+                        channel.pipeline()
+                                .addLast(
+                                        new ProtocolDetector(credentials.findTls(), hello::createHttpHandlers),
+                                        hello.connection);
                     }
                 })
                 .bind(address)
@@ -161,19 +185,25 @@ public final class NodeNetwork {
     }
 
     private void runTick() {
-        connections.onTick();
+
         transport.closeLinksAfterRevocation();
         clients.requestBudget().onTick();
-        loop.schedule(TICK_NANOS, this::runTick);
+        loop.schedule(ConnectionSet.TICK_NANOS, this::runTick);
     }
 
     /** Waits for the {@link Hello} of an accepted connection. */
     private final class HelloSession implements Session {
         private final Channel channel;
+        private final ConnectionLimit.Slot slot;
         private final Connection connection = new Connection(connections, clients.outputBudget(), this);
 
         HelloSession(Channel channel) {
             this.channel = channel;
+            this.slot = connectionLimit.admitChannel(channel, connection);
+        }
+
+        List<ChannelHandler> createHttpHandlers() {
+            return http.service.createHandlers(channel, new HttpSession(http, channel, connection, slot));
         }
 
         @Override
@@ -187,7 +217,7 @@ public final class NodeNetwork {
                 Frames.VersionedHello offer = Frames.readHello(body);
                 requireSameCluster(offer.hello());
                 ConnectionVersion version = ConnectionVersion.negotiate(offer, getNode());
-                acceptHello(offer.hello(), version);
+                acceptOrAuditHello(offer.hello(), version);
                 sendReply(version.createReply(self.id()));
             } catch (MalformedMessageException failure) {
                 refuseHello(ErrorCode.INVALID_REQUEST, String.valueOf(failure.getMessage()));
@@ -219,6 +249,23 @@ public final class NodeNetwork {
             }
         }
 
+        private void acceptOrAuditHello(Hello hello, ConnectionVersion version) {
+            try {
+                acceptHello(hello, version);
+            } catch (ArcstoreException refusal) {
+                if (AuditLog.isAuthorizationRefusal(refusal.getCode())) {
+                    String token = hello instanceof Hello.Client client ? client.token() : null;
+                    clients.auditLog()
+                            .addRecord(
+                                    AuditEvent.ofRefusal(token != null ? "connect" : "connect_peer", _ -> {}),
+                                    credentials.findTokenName(token, getNode().getTopology()),
+                                    channel.remoteAddress(),
+                                    refusal.getCode().name());
+                }
+                throw refusal;
+            }
+        }
+
         private void acceptHello(Hello hello, ConnectionVersion version) {
             if (credentials.findTls() != null && channel.pipeline().get(SslHandler.class) == null) {
                 throw new ArcstoreException(
@@ -229,9 +276,10 @@ public final class NodeNetwork {
                 case Hello.Client client -> {
                     ClientAuthorizer authorizer =
                             new ClientAuthorizer(client.token(), credentials, getNode()::getTopology);
-                    channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_CLIENT_SOCKET_UNSENT_BYTES);
-                    connection.establish(
-                            new ClientSession(connection, clients, client, authorizer, version),
+                    ioThreads.establishClient(
+                            channel,
+                            connection,
+                            new ClientSession(connection, slot, clients, client, authorizer, version),
                             clients.outputBudget());
                 }
                 case Hello.Announcement(String address, String signature) -> {
@@ -249,13 +297,14 @@ public final class NodeNetwork {
                                 ErrorCode.INVALID_REQUEST,
                                 "the node at " + self.address() + " is " + self.id() + ", not " + peer.targetNodeId());
                     }
+                    slot.release();
                     transport.acceptInbound(peer, connection, channel);
                 }
             }
         }
 
         private void refuseHello(ErrorCode code, String message) {
-            clients.metrics().countError(code.name());
+            clients.monitor().countError(code);
             sendReply(new HelloReply.Refused(code, message));
             connection.logWarning("refused: " + message);
             connection.finishOutput();

@@ -135,7 +135,7 @@ final class PeerTransport implements Transport {
         if (address == null) {
             return null;
         }
-        int requiredVersion = ConnectionVersion.getClusterVersion(node.get()).required();
+        int requiredVersion = ConnectionVersion.getClusterVersion(node.get()).getRequiredProtocolVersion();
         Topology topology = node.get().getTopology();
         String clusterId = topology == null ? null : topology.getClusterId();
         return openConnection(

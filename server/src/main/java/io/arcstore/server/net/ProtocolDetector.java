@@ -1,12 +1,12 @@
 package io.arcstore.server.net;
 
-import io.arcstore.server.http.HttpService;
 import io.arcstore.server.security.ServerTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +17,11 @@ final class ProtocolDetector extends ByteToMessageDecoder {
     private static final byte TLS_HANDSHAKE = 22;
 
     private final @Nullable ServerTls tls;
-    private final HttpService<?> http;
+    private final Supplier<List<ChannelHandler>> httpHandlers;
 
-    ProtocolDetector(@Nullable ServerTls tls, HttpService<?> http) {
+    ProtocolDetector(@Nullable ServerTls tls, Supplier<List<ChannelHandler>> httpHandlers) {
         this.tls = tls;
-        this.http = http;
+        this.httpHandlers = httpHandlers;
     }
 
     @Override
@@ -31,9 +31,9 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         if (firstByte == TLS_HANDSHAKE && tls != null) {
             handlers = List.of(
                     tls.getIdentity().acceptor().newHandler(context.alloc(), ServerTls.HANDSHAKE_EXECUTOR),
-                    new ProtocolDetector(null, http));
+                    new ProtocolDetector(null, httpHandlers));
         } else if (firstByte >= 'A' && firstByte <= 'Z') {
-            handlers = http.createHandlers(context.channel());
+            handlers = httpHandlers.get();
         }
         handlers.reversed().forEach(handler -> context.pipeline().addAfter(context.name(), null, handler));
         context.pipeline().remove(this);

@@ -1,5 +1,6 @@
 package io.arcstore.server.net;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The last quarter is reserved for small requests of connections that hold little, so that neither bulk writes nor a
  * flooding client can shut out the others.
+ *
+ * <p>It is thread-safe. An account and its reservations belong to the loop of their connection.
  */
 final class RequestBudget {
     /** Added to the size of each request, for its objects. It also bounds the number of requests. */
@@ -22,12 +25,12 @@ final class RequestBudget {
     private static final int FREE_BYTES_DIVISOR = 4;
 
     private final long limitBytes;
-    private Period current = new Period();
-    private Period previous = new Period();
+    private volatile Period current = new Period();
+    private volatile Period previous = new Period();
     private int tickCount;
 
     private static final class Period {
-        long usedBytes;
+        final AtomicLong usedBytes = new AtomicLong();
     }
 
     /** The requests of one connection. */
@@ -39,7 +42,17 @@ final class RequestBudget {
         /** Returns null if there is no room for a request of {@code frameBytes}. */
         @Nullable
         Reservation tryReserve(int frameBytes) {
-            long freeBytes = limitBytes - current.usedBytes - previous.usedBytes - frameBytes;
+            if (frameBytes <= Connection.LARGE_FRAME_BYTES) {
+                // Each further loop can exceed the limit by one such request.
+                return reserveIfFree(frameBytes);
+            }
+            synchronized (RequestBudget.this) {
+                return reserveIfFree(frameBytes);
+            }
+        }
+
+        private @Nullable Reservation reserveIfFree(int frameBytes) {
+            long freeBytes = limitBytes - current.usedBytes.get() - previous.usedBytes.get() - frameBytes;
             boolean isAdmitted = freeBytes >= limitBytes / 4
                     || (frameBytes <= Connection.LARGE_FRAME_BYTES && usedBytes * FREE_BYTES_DIVISOR <= freeBytes);
             return isAdmitted ? new Reservation(this, current, (long) frameBytes + REQUEST_OVERHEAD_BYTES) : null;
@@ -70,7 +83,7 @@ final class RequestBudget {
         private void addBytes(long delta) {
             byteCount += delta;
             account.usedBytes += delta;
-            period.usedBytes += delta;
+            period.usedBytes.addAndGet(delta);
         }
     }
 
@@ -84,8 +97,10 @@ final class RequestBudget {
 
     void onTick() {
         if (++tickCount % PERIOD_TICKS == 0) {
-            previous = current;
+            // In this order, a concurrent reservation never counts a period twice.
+            Period ended = current;
             current = new Period();
+            previous = ended;
         }
     }
 }

@@ -34,6 +34,17 @@ interface Session {
     /** Reports that the amount of unsent output has changed. */
     default void onUnsentBytesChanged() {}
 
+    /** Returns whether the connection may move to the loop of {@code target} now. If so, {@link #onMoved} follows unless it closes. */
+    default boolean prepareMove(ConnectionSet target) {
+        return true;
+    }
+
+    /** Called on the new loop. */
+    default void onMoved() {}
+
+    /** Called once per second. */
+    default void onTick() {}
+
     /** Called once. */
     default void onClosed() {}
 }

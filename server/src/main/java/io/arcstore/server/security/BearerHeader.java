@@ -12,10 +12,17 @@ public final class BearerHeader {
 
     /** Returns the token in {@code authorization}, or throws UNAUTHENTICATED. */
     public static String parseToken(@Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+        String token = findToken(authorization);
+        if (token == null) {
             throw new ArcstoreException(
                     ErrorCode.UNAUTHENTICATED, "the request lacks the header 'Authorization: Bearer TOKEN'");
         }
-        return authorization.substring(SCHEME.length()).strip();
+        return token;
+    }
+
+    public static @Nullable String findToken(@Nullable String authorization) {
+        return authorization != null && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+                ? authorization.substring(SCHEME.length()).strip()
+                : null;
     }
 }

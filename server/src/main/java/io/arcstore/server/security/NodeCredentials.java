@@ -14,9 +14,11 @@ import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.SignedHistory;
+import io.arcstore.protocol.SignedPosition;
 import io.arcstore.protocol.wire.Codec;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.HexFormat;
@@ -30,10 +32,25 @@ import org.jspecify.annotations.Nullable;
 
 /** What a node presents to its peers, and expects of them. It is thread-safe, and can change while the node runs. */
 public final class NodeCredentials {
+    /** The last one that this thread has used. Every write is signed, and creating one costs more than a signature. */
+    private static final ThreadLocal<@Nullable Signer> SIGNER = new ThreadLocal<>();
+
     private final @Nullable ServerTls tls;
     private final AtomicLong tokenRevocationCount = new AtomicLong();
     private volatile List<String> rootTokens;
     private volatile @Nullable CachedSignature cachedSignature;
+
+    private record Signer(String rootToken, Mac mac) {
+        static Signer create(String rootToken) {
+            try {
+                Mac mac = Mac.getInstance("HmacSHA256");
+                mac.init(new SecretKeySpec(rootToken.getBytes(UTF_8), mac.getAlgorithm()));
+                return new Signer(rootToken, mac);
+            } catch (GeneralSecurityException exception) {
+                throw new IllegalStateException("every JDK has HmacSHA256", exception);
+            }
+        }
+    }
 
     private record CachedSignature(Topology topology, String rootToken, SignedHistory history) {}
 
@@ -134,16 +151,16 @@ public final class NodeCredentials {
     }
 
     /** Returns the history of {@code topology}, with the proof that a node has been on it. */
-    SignedHistory signHistory(Topology topology) {
+    public SignedHistory signHistory(Topology topology) {
         CachedSignature cached = cachedSignature;
         String rootToken = getPresentedToken();
         if (cached == null
                 || !cached.topology().equals(topology)
                 || !cached.rootToken().equals(rootToken)) {
-            String signature =
-                    computeSignature(rootToken, encodeHistory(topology.getClusterId(), topology.getHistory()));
+            History history = topology.getHistory().withoutLostNodeIds();
+            String signature = computeSignature(rootToken, encodeHistory(topology.getClusterId(), history));
             cached = new CachedSignature(
-                    topology, rootToken, new SignedHistory(topology.getClusterId(), topology.getHistory(), signature));
+                    topology, rootToken, new SignedHistory(topology.getClusterId(), history, signature));
             cachedSignature = cached;
         }
         return cached.history();
@@ -152,6 +169,30 @@ public final class NodeCredentials {
     boolean isSignedReport(Request.ReportHistory report) {
         return report.signature() != null
                 && isSigned(encodeHistory(report.clusterId(), report.history()), report.signature());
+    }
+
+    SignedPosition signPosition(String clusterId, SignedPosition position) {
+        return position.withSignature(computeSignature(getPresentedToken(), encodePosition(clusterId, position)));
+    }
+
+    boolean isSignedPosition(String clusterId, SignedPosition position) {
+        return isSigned(encodePosition(clusterId, position), position.signature());
+    }
+
+    /** Returns the name of the token {@code text}, even if it is revoked or has expired, or null if it is unknown. */
+    public @Nullable String findTokenName(@Nullable String text, @Nullable Topology topology) {
+        if (text != null && isRootToken(text)) {
+            return AccessToken.ROOT.name();
+        }
+        if (text == null || topology == null || !TokenText.isIssuedToken(text)) {
+            return null;
+        }
+        String digest = TokenText.computeDigest(text);
+        return topology.getCluster().tokens().stream()
+                .filter(token -> token.digest().equals(digest))
+                .map(AccessToken::name)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Like {@link TokenText#resolveToken}, for the root tokens too. */
@@ -167,19 +208,24 @@ public final class NodeCredentials {
         return Codec.of(SignedHistory.class).encode(new SignedHistory(clusterId, history, ""));
     }
 
+    /** The first byte differs from that of every other signed message, which starts with a cluster id or its length. */
+    private static byte[] encodePosition(String clusterId, SignedPosition position) {
+        byte[] body = Codec.of(SignedPosition.class).encode(position.withSignature(clusterId));
+        return ByteBuffer.allocate(1 + body.length).put((byte) 0).put(body).array();
+    }
+
     private boolean isSigned(byte[] message, String signature) {
         return rootTokens.stream()
                 .anyMatch(rootToken -> TokenText.isEqual(signature, computeSignature(rootToken, message)));
     }
 
     private static String computeSignature(String rootToken, byte[] message) {
-        try {
-            Mac mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(rootToken.getBytes(UTF_8), mac.getAlgorithm()));
-            return HexFormat.of().formatHex(mac.doFinal(message));
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalStateException("every JDK has HmacSHA256", exception);
+        Signer signer = SIGNER.get();
+        if (signer == null || !signer.rootToken().equals(rootToken)) {
+            signer = Signer.create(rootToken);
+            SIGNER.set(signer);
         }
+        return HexFormat.of().formatHex(signer.mac().doFinal(message));
     }
 
     public boolean isRootToken(String text) {

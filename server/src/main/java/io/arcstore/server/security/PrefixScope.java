@@ -2,13 +2,13 @@ package io.arcstore.server.security;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Coordinate;
+import io.arcstore.model.CoordinatePattern;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -70,6 +70,33 @@ final class PrefixScope {
         return !prefixesAboveRoot.isEmpty();
     }
 
+    /** Returns whether every match of {@code pattern} lies under a prefix above the root depth. */
+    boolean permitsInAllRoots(CoordinatePattern pattern) {
+        Coordinate literalPrefix = pattern.findLiteralPrefix();
+        if (literalPrefix == null) {
+            return false;
+        }
+        return isUnderPrefixAboveRoot(PositionCodec.encode(literalPrefix, rootDepths));
+    }
+
+    /** Returns whether {@code pattern} can match a document under a prefix. */
+    boolean permitsAnyMatch(CoordinatePattern pattern) {
+        return subtrees.stream().anyMatch(pattern::matchesInSubtree)
+                || prefixesAboveRoot.stream().anyMatch(pattern::matchesInSubtree);
+    }
+
+    /** A scan counts the keys that it skips, so a bound among foreign keys would reveal how many follow it. */
+    boolean permitsScanBound(Position bound) {
+        return bound.bytes().length <= Position.HASH_BYTES
+                || bound.equals(Position.MAX)
+                || isUnderPrefixAboveRoot(bound);
+    }
+
+    private boolean isUnderPrefixAboveRoot(Position position) {
+        return prefixesAboveRoot.stream()
+                .anyMatch(prefix -> position.startsWith(prefix.withRootHash(position.getRootHash())));
+    }
+
     /** Nodes track writes and locks by root hash, so permitted segments under another hash would reveal those of another root. */
     boolean permitsAccess(Interval interval) {
         Position start = interval.start();
@@ -90,7 +117,7 @@ final class PrefixScope {
             }
         }
         for (Position prefix : prefixesAboveRoot) {
-            if (isInSubtree(interval, replaceHash(prefix, interval.start().getRootHash()))) {
+            if (isInSubtree(interval, prefix.withRootHash(interval.start().getRootHash()))) {
                 return true;
             }
         }
@@ -124,7 +151,7 @@ final class PrefixScope {
         Position anchor = Objects.requireNonNull(anchors.floor(boundary));
         long hash = boundary.getRootHash();
         for (Position prefix : prefixesAboveRoot) {
-            Position end = replaceHash(prefix, hash).getSubtreeEnd();
+            Position end = prefix.withRootHash(hash).getSubtreeEnd();
             anchor = Position.max(anchor, boundary.isBefore(end) ? Position.fromHash(hash) : end);
         }
         return anchor;
@@ -132,10 +159,5 @@ final class PrefixScope {
 
     private static boolean isInSubtree(Interval interval, Position subtree) {
         return interval.start().startsWith(subtree) && interval.end().startsWith(subtree);
-    }
-
-    private static Position replaceHash(Position position, long hash) {
-        return new Position(
-                ByteBuffer.wrap(position.bytes().clone()).putLong(hash).array());
     }
 }

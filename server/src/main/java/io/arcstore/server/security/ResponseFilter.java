@@ -32,11 +32,30 @@ final class ResponseFilter {
         return response;
     }
 
+    /** Removes what not even an administrator may read: the credentials and the key of the archive. */
+    static Response removeSecrets(Response response) {
+        if (response instanceof Response.TopologyResult(TopologyDelta delta)
+                && delta.cluster() != null
+                && delta.cluster().getChangeConsumers().archive() != null) {
+            ClusterState cluster = delta.cluster();
+            return new Response.TopologyResult(new TopologyDelta(
+                    delta.clusterId(),
+                    delta.baseEpoch(),
+                    delta.epoch(),
+                    cluster.copyWith(copy ->
+                            copy.changeConsumers = cluster.getChangeConsumers().withoutSecrets()),
+                    delta.placements()));
+        }
+        return response;
+    }
+
     private static TopologyDelta redactDelta(TopologyDelta delta, @Nullable PrefixScope scope) {
         ClusterState cluster = delta.cluster();
         if (cluster != null) {
             cluster = cluster.redactForClient(
-                    scope == null ? cluster.settings().rootDepths() : scope.getRootDepths(), List.of());
+                    scope == null ? cluster.settings().rootDepths() : scope.getRootDepths(),
+                    List.of(),
+                    scope == null ? null : scope::permitsAnyMatch);
         }
         return new TopologyDelta(
                 delta.clusterId(),

@@ -50,18 +50,11 @@ class BearerAuthenticatorTest {
     }
 
     static Topology createTopology(long epoch, List<History.Recovery> recoveries) {
-        ClusterState cluster = new ClusterState(
-                epoch,
-                ClusterSettings.DEFAULT,
-                List.of(),
-                List.of(),
-                List.of(),
-                false,
-                List.of(),
-                null,
-                recoveries,
-                List.of(),
-                List.of());
+        ClusterState cluster = new ClusterState(epoch, ClusterSettings.DEFAULT, List.of(), List.of(), List.of())
+                .copyWith(copy -> {
+                    copy.version = null;
+                    copy.recoveries = recoveries;
+                });
         return Topology.create(new TopologyDelta("cluster", 0, epoch, cluster, List.of()));
     }
 }

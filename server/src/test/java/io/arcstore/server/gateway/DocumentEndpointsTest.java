@@ -75,7 +75,14 @@ class DocumentEndpointsTest {
             DELETE /v1/documents/a/b?recursive=%z | `` | 400 | INVALID_REQUEST | percent-encoding
             DELETE /v1/documents/a/b | {"recursive":true} | 400 | INVALID_REQUEST | no request body
             POST /v1/documents/a/b | 1 | 405 | INVALID_REQUEST | Allow: GET, PUT, PATCH, DELETE
-            GET /v2/status | `` | 404 | NOT_FOUND | no route
+            PUT /v1/documents/a/b?ttl_seconds=0 | 1 | 400 | INVALID_REQUEST | ttl_seconds is 0
+            PUT /v1/documents/a/b?ttl_seconds=1.5 | 1 | 400 | INVALID_REQUEST | ttl_seconds is '1.5'
+            PATCH /v1/documents/a/b?expires_at=2030-01-01 | {} | 400 | INVALID_REQUEST | expires_at is '2030-01-01'
+            PUT /v1/documents/a/b?expires_at=1970-01-01T00:00:00Z | 1 | 400 | INVALID_REQUEST | expires_at is
+            PUT /v1/documents/a/b?ttl_seconds=1&expires_at=2030-01-01T00:00:00Z | 1 | 400 | INVALID_REQUEST | at most one
+            POST /v1/batch | {"operations":[{"op":"delete","coordinate":"a/b","ttl_seconds":1}]} | 400 | INVALID_REQUEST | 'ttl_seconds', which only
+            POST /v1/batch | {"operations":[{"op":"put","coordinate":"a/b","document":1,"ttl_seconds":"1"}]} | 400 | INVALID_REQUEST | operations/0/ttl_seconds
+            GET /v2/status | `` | 404 | UNKNOWN_ROUTE | no route
             POST /v1/read | {} | 400 | INVALID_REQUEST | lacks the field 'coordinate'
             POST /v1/read | {"coordinate":"a/b","subrings":[{"limt":1}]} | 400 | INVALID_REQUEST | subrings/0/limt
             POST /v1/read | {"coordinate":"a/b","subrings":[{"limit":-1}]} | 400 | INVALID_REQUEST | from 0

@@ -7,8 +7,11 @@ import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.Location;
 import io.arcstore.client.NodeReport;
 import io.arcstore.model.AccessToken;
+import io.arcstore.model.ChangeRecord;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Coordinate;
+import io.arcstore.model.Index;
+import io.arcstore.model.IndexDefinition;
 import io.arcstore.model.Member;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
@@ -17,9 +20,16 @@ import io.arcstore.model.StoredDocument;
 import io.arcstore.model.TokenText;
 import io.arcstore.model.Topology;
 import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.protocol.ControllerRequest;
+import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.FeedPage;
+import io.arcstore.protocol.IndexStatus;
+import io.arcstore.protocol.write.WriteResult;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.Operation;
 import io.arcstore.routing.Page;
+import io.arcstore.routing.QueryPage;
+import io.arcstore.routing.ScanPage;
 import io.arcstore.routing.SubringResult;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -45,6 +55,17 @@ import java.util.stream.IntStream;
 final class GatewayFixture implements AutoCloseable {
     static final String TOKEN = "test-token";
     static final String DOCUMENT = " {\"b\": 1.50,\n\"b\":\"\\u00e9é\"} ";
+
+    private static final ControllerResponse.IndexList INDEXES = new ControllerResponse.IndexList(
+            1,
+            List.of(new IndexStatus(
+                    new Index(
+                            new IndexDefinition("search", "users/*", IndexDefinition.Scope.ROOT, false, List.of("/a")),
+                            1,
+                            0,
+                            null),
+                    1,
+                    3)));
 
     final List<List<Object>> calls = Collections.synchronizedList(new ArrayList<>());
 
@@ -77,13 +98,13 @@ final class GatewayFixture implements AutoCloseable {
                 return InvocationHandler.invokeDefault(proxy, method, arguments);
             }
             calls.add(arguments == null ? List.of() : Arrays.asList(arguments));
-            return completion.thenApply(_ -> createResult(method.getName()));
+            return completion.thenApply(_ -> createResult(method.getName(), arguments));
         };
         ArcstoreClient client = (ArcstoreClient)
                 Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {ArcstoreClient.class}, handler);
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         gateway = new Gateway(
-                new GatewayOptions(address, 1, stallTimeout, maxBufferedBytes, maxConnectionCount, null),
+                new GatewayOptions(address, 1, stallTimeout, maxBufferedBytes, maxConnectionCount, null, null),
                 Gateway.createEventLoops(1),
                 client,
                 TOKEN);
@@ -134,7 +155,7 @@ final class GatewayFixture implements AutoCloseable {
         gateway.close();
     }
 
-    private Object createResult(String methodName) {
+    private Object createResult(String methodName, Object[] arguments) {
         List<Member> members = IntStream.rangeClosed(1, 3)
                 .mapToObj(number -> new Member("n" + number, "node" + number + ":1", "z1", "m" + number, 1, false))
                 .toList();
@@ -147,7 +168,36 @@ final class GatewayFixture implements AutoCloseable {
                         1,
                         List.of("n1", "n2"),
                         List.of(new SubringResult("profile", hasDocument ? List.of(document) : List.of(), null)));
+            case "getManyAsync" -> List.of(Optional.of(document), Optional.empty());
+            case "scanPageAsync" -> new ScanPage(List.of(document), "next");
+            case "queryPageAsync" -> new QueryPage(List.of(document), "next", null, List.of("n1"));
+            case "callControllerAsync" ->
+                arguments[0] instanceof ControllerRequest.ListIndexes ? INDEXES : new ControllerResponse.Committed(2);
             case "batchAsync" -> 42L;
+            case "readFeedAsync" ->
+                new FeedPage(
+                        List.of(
+                                new ChangeRecord(
+                                        ChangeRecord.Type.PUT,
+                                        position,
+                                        41,
+                                        1_800_000_000_000_010L,
+                                        document.getJson(),
+                                        "null".getBytes(UTF_8),
+                                        true),
+                                new ChangeRecord(
+                                        ChangeRecord.Type.DELETE,
+                                        position,
+                                        42,
+                                        1_800_000_001_000_000L,
+                                        null,
+                                        null,
+                                        false),
+                                ChangeRecord.ofGap(1_800_000_001)),
+                        "next",
+                        2,
+                        /* hasPrevious= */ true);
+            case "executeBatchAsync", "executeTransactionAsync" -> new WriteResult(42, List.of());
             case "locateAsync" ->
                 new Location(1, List.of(new Location.ArcLocation(7, "n1", List.of("n1", "n2", "n3"))));
             case "fetchTopologyAsync" -> BearerAuthenticatorTest.createTopology(epoch, List.of());

@@ -56,6 +56,28 @@ class HttpConnectionTest {
     }
 
     @Test
+    void optionsRequestOfALoadBalancerGetsTheReadiness() throws Exception {
+        String healthCheck = "OPTIONS /ready HTTP/1.0\r\n\r\n";
+        assertThat(fixture.exchangeText(healthCheck)).startsWith("HTTP/1.1 200");
+        fixture.completion = CompletableFuture.failedFuture(new IOException("no node answers"));
+        assertThat(fixture.exchangeText(healthCheck)).startsWith("HTTP/1.1 503");
+        assertThat(fixture.exchangeText("OPTIONS / HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
+        assertThat(fixture.exchangeText(formatHead("OPTIONS /v1/documents/a/b")))
+                .startsWith("HTTP/1.1 405");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"http://localhost", "HTTPS://localhost:7400", "http://[::1]:7400"})
+    void targetInAbsoluteFormIsServed(String origin) throws Exception {
+        assertThat(fixture.exchangeText(formatHead("GET " + origin + "/v1/documents/a/b%20c")))
+                .endsWith(GatewayFixture.DOCUMENT);
+        assertThat(fixture.calls.getLast().getFirst()).isEqualTo("a/b c");
+        assertThat(fixture.exchangeText(formatHead("GET " + origin))).contains("text/html");
+        assertThat(fixture.exchangeText(formatHead("GET " + origin + "?next=/v1/status")))
+                .contains("query parameter 'next'");
+    }
+
+    @Test
     void pipelinedRequestsAreAnsweredInOrder() throws Exception {
         fixture.completion = new CompletableFuture<>();
         String requests = formatHead(PUT, "Content-Length: 1") + "1" + formatHead("PUT /missing", "Content-Length: 2")
@@ -65,12 +87,12 @@ class HttpConnectionTest {
             awaitFirstCall();
             fixture.completion.complete(null);
             String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
-            assertThat(Pattern.compile("ETag: \"4.\"|NOT_FOUND")
+            assertThat(Pattern.compile("ETag: \"4.\"|UNKNOWN_ROUTE")
                             .matcher(responses)
                             .results()
                             .map(match -> match.group())
                             .collect(Collectors.joining()))
-                    .isEqualTo("ETag: \"42\"NOT_FOUNDETag: \"41\"".repeat(300));
+                    .isEqualTo("ETag: \"42\"UNKNOWN_ROUTEETag: \"41\"".repeat(300));
         }
     }
 

@@ -100,7 +100,7 @@ class OpenApiTest {
     void schemaValidationDetectsAnUndescribedField() {
         assertThat(findViolations(
                         description.at("/paths/~1v1~1batch/post/responses/200" + JSON_SCHEMA),
-                        "{\"version\":\"1\",\"other\":1}"))
+                        "{\"version\":\"1\",\"results\":[],\"other\":1}"))
                 .hasSize(1);
     }
 
@@ -114,10 +114,20 @@ class OpenApiTest {
             body = example.isMissingNode() ? "{}" : example.toString();
             assertThat(findViolations(content.get("schema"), body)).isEmpty();
         }
-        String query =
-                endpoint.queryNames().stream().map(name -> name + "=true").collect(Collectors.joining("&", "?", ""));
-        HttpResponse<String> response =
-                fixture.sendRequest(method, endpoint.path().replace(Endpoint.COORDINATE, "users/1") + query, body);
+        String query = operation
+                .path("parameters")
+                .valueStream()
+                .map(this::resolveReference)
+                .filter(parameter -> parameter.get("in").asString().equals("query"))
+                .filter(parameter -> parameter.has("example")
+                        || parameter.at("/schema/type").asString("").equals("boolean"))
+                .map(parameter -> parameter.get("name").asString() + "="
+                        + parameter.path("example").asString("true"))
+                .collect(Collectors.joining("&", "?", ""));
+        HttpResponse<String> response = fixture.sendRequest(
+                method,
+                endpoint.path().replace(Endpoint.COORDINATE, "users/1").replace(Endpoint.NAME, "search") + query,
+                body);
 
         JsonNode expected =
                 resolveReference(operation.get("responses").required(Integer.toString(response.statusCode())));

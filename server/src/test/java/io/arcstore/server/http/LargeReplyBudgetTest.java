@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.ErrorCode;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LargeReplyBudgetTest {
@@ -35,8 +37,30 @@ class LargeReplyBudgetTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
     }
 
+    @Test
+    void resultOfAWriteWaitsWithoutASecondRunUntilTooManyBytesWait() {
+        LargeReplyBudget budget = new LargeReplyBudget(LIMIT_BYTES, Duration.ofMinutes(1));
+        LargeReplyBudget.Reservation first = budget.createReservation();
+        runRead(first, LIMIT_BYTES).join();
+        AtomicInteger runCount = new AtomicInteger();
+
+        CompletableFuture<Reply> second = budget.createReservation()
+                .runRequest(() -> createReply(4 * LIMIT_BYTES * runCount.incrementAndGet()), () -> false);
+        CompletableFuture<Reply> third =
+                budget.createReservation().runRequest(() -> createReply(LIMIT_BYTES), () -> false);
+
+        assertThat(third.join().status()).isEqualTo(HttpResponseStatus.GATEWAY_TIMEOUT);
+        assertThat(second).isNotDone();
+        first.release();
+        assertThat(second.join().estimatedBytes()).isEqualTo(4 * LIMIT_BYTES);
+        assertThat(runCount).hasValue(1);
+    }
+
     private static CompletableFuture<Reply> runRead(LargeReplyBudget.Reservation reservation, int replyBytes) {
-        return reservation.runRead(
-                () -> CompletableFuture.completedFuture(Reply.ofBytes(Reply.JSON_TYPE, new byte[replyBytes])));
+        return reservation.runRequest(() -> createReply(replyBytes), () -> true);
+    }
+
+    private static CompletableFuture<Reply> createReply(int replyBytes) {
+        return CompletableFuture.completedFuture(Reply.ofBytes(Reply.JSON_TYPE, new byte[replyBytes]));
     }
 }

@@ -39,7 +39,7 @@ class ConnectionTest {
             public void onFrame(ByteBuf body) {}
         };
         ByteBudget budget = new ByteBudget(MemoryBudget.ofHeap(256 << 20));
-        connection = new Connection(new ConnectionSet(loop, 1), budget, session);
+        connection = new Connection(new ConnectionSet(loop), budget, session);
         connection.establish(session, budget);
         channel.pipeline().addLast(connection);
     }

@@ -1,45 +1,108 @@
 package io.arcstore.server.net;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.model.AccessToken;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Feature;
 import io.arcstore.model.Position;
-import io.arcstore.protocol.CallTiming;
+import io.arcstore.model.Role;
+import io.arcstore.model.Since;
+import io.arcstore.node.NodeEndpoint;
+import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
+import io.arcstore.protocol.Response;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectionVersionTest {
-    @Test
-    void deadlineNeedsNoFinalization() {
-        Request write =
-                new Request.Write(1, 1, new RequestId(1, 1), 0, false, false, Position.MIN, List.of()).withDeadline(1);
+    @Since(Feature.CHANGE_SETS)
+    record NewRequest() {}
 
-        assertThatCode(() -> ConnectionVersion.requireEnabled(write, ClusterVersion.INITIAL))
-                .doesNotThrowAnyException();
+    private static final int NEW_VERSION = Feature.CHANGE_SETS.getFormatVersion();
+
+    @Test
+    void newerRequestIsRetriableOnlyDuringAFinalization() {
+        assertThatThrownBy(() -> requireEnabled(NEW_VERSION - 1, NEW_VERSION - 1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST);
+        assertThatThrownBy(() -> requireEnabled(NEW_VERSION - 1, NEW_VERSION))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        assertThatCode(() -> requireEnabled(NEW_VERSION, NEW_VERSION)).doesNotThrowAnyException();
     }
 
-    @ParameterizedTest
-    @CsvSource({"4, INVALID_REQUEST", "5, UNAVAILABLE", "6, UNAVAILABLE"})
-    void newerRequestIsRetriableDuringAFinalization(int requiredVersion, ErrorCode expectedCode) {
-        Request write = new Request.Write(
-                1,
-                1,
-                new RequestId(1, 1),
-                0,
-                false,
-                false,
-                Position.MIN,
-                List.of(),
-                new CallTiming(1, 1),
-                Request.Write.NO_DEADLINE);
+    @Test
+    void newerFieldOfAWriteNeedsTheFinalization() {
+        Request.Write write =
+                new Request.Write(1, 1, new RequestId(1, 1), 0, false, false, Position.MIN, List.of()).withDeadline(1);
+        Request relayed = write.withUnreachableLeader("n1");
+        int version = Feature.WRITE_RELAY.getFormatVersion();
+        ClusterVersion pending = new ClusterVersion(version - 1, version - 1);
 
-        assertThatThrownBy(() -> ConnectionVersion.requireEnabled(write, new ClusterVersion(4, requiredVersion)))
-                .hasFieldOrPropertyWithValue("code", expectedCode);
+        assertThatCode(() -> ConnectionVersion.requireEnabled(write, pending)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> ConnectionVersion.requireEnabled(relayed, pending))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST);
+        assertThatThrownBy(() -> ConnectionVersion.requireEnabled(relayed, new ClusterVersion(version - 1, version)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void provisionalNodeRefusesDocumentsOnlyToClientsThatIgnoreItsEpoch() {
+        Request write = new Request.Write(1, 1, new RequestId(1, 1), 0, false, false, Position.MIN, List.of());
+        Response response = new Response.Done();
+        int version = Feature.PROVISIONAL_RECOVERY.getFormatVersion();
+        ConnectionVersion refused = createConnectionVersion(version - 1, 5);
+
+        assertThatThrownBy(() -> refused.checkRequest(write))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+        assertThat(refused.filterResponse(write, response))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.OUTCOME_UNKNOWN);
+        assertThatCode(() -> refused.checkRequest(new Request.GetNodeStatus())).doesNotThrowAnyException();
+        for (ConnectionVersion served :
+                List.of(createConnectionVersion(version, 5), createConnectionVersion(version - 1, 0))) {
+            assertThatCode(() -> served.checkRequest(write)).doesNotThrowAnyException();
+            assertThat(served.filterResponse(write, response)).isSameAs(response);
+        }
+    }
+
+    @Test
+    void uniqueViolationIsAFinalInvalidRequestForAnOlderClient() {
+        Response violation =
+                new Response.ErrorResponse(ErrorCode.UNIQUE_VIOLATION, "duplicate", true, 1, 2, null, List.of());
+
+        assertThat(createConnectionVersion(NEW_VERSION - 1, 0).downgradeResponse(violation))
+                .isEqualTo(new Response.ErrorResponse(
+                        ErrorCode.INVALID_REQUEST, "duplicate", true, 1, 2, null, List.of()));
+    }
+
+    @Test
+    void olderGatewayGetsThePermissionsOnlyOfATokenWithoutExpiry() {
+        ConnectionVersion older = createConnectionVersion(Feature.TOKEN_EXPIRY.getFormatVersion() - 1, 0);
+
+        assertThat(older.downgradeResponse(createPermissions(1, 2)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+        assertThat(older.downgradeResponse(createPermissions(1, AccessToken.NO_TIME)))
+                .isEqualTo(createPermissions(AccessToken.NO_TIME, AccessToken.NO_TIME));
+    }
+
+    private static Response createPermissions(long createdAtMillis, long expiresAtMillis) {
+        return new CredentialResponse.Permissions(
+                new AccessToken("shop", "", Role.READ, List.of(), false, createdAtMillis, expiresAtMillis));
+    }
+
+    private ConnectionVersion createConnectionVersion(int version, long provisionalEpoch) {
+        NodeEndpoint node = (NodeEndpoint) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {NodeEndpoint.class},
+                (_, method, _) -> method.getName().equals("getProvisionalEpoch") ? provisionalEpoch : null);
+        return new ConnectionVersion(version, node);
+    }
+
+    private static void requireEnabled(int enabledVersion, int requiredVersion) {
+        ConnectionVersion.requireEnabled(new NewRequest(), new ClusterVersion(enabledVersion, requiredVersion));
     }
 }

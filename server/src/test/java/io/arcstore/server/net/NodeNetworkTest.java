@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.client.Addresses;
 import io.arcstore.client.ArcstoreClient;
-import io.arcstore.model.AccessToken;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.Coordinate;
@@ -17,13 +16,12 @@ import io.arcstore.model.Member;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.Release;
-import io.arcstore.model.Role;
 import io.arcstore.model.RootDepths;
-import io.arcstore.model.TokenText;
 import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.protocol.ControllerRequest;
-import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Mutation;
+import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestClass;
 import io.arcstore.protocol.RequestId;
@@ -37,6 +35,7 @@ import io.arcstore.protocol.wire.RequestFrame;
 import io.arcstore.protocol.wire.ResponseFrame;
 import io.arcstore.routing.Operation;
 import io.arcstore.server.TestNode;
+import io.arcstore.server.http.DescriptorLimit;
 import io.arcstore.server.security.NodeCredentials;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -76,9 +75,9 @@ class NodeNetworkTest {
     private static final byte[] LARGE_DOCUMENT = createDocument(1 << 20);
 
     private final List<Socket> sockets = new ArrayList<>();
-    private String address;
+    String address;
     private TestNode node;
-    private ArcstoreClient client;
+    ArcstoreClient client;
     private Member member;
 
     @BeforeEach
@@ -99,7 +98,7 @@ class NodeNetworkTest {
     void aNodeIsHealthyAtOnceAndReadyOnlyWhenItVotes() throws IOException {
         assertThat(fetchHttp("/health")).startsWith("HTTP/1.1 200");
         assertThat(fetchHttp("/ready")).startsWith("HTTP/1.1 503");
-        assertThat(fetchHttp("/v1/status")).startsWith("HTTP/1.1 404").contains("the gateway serves");
+        assertThat(fetchHttp("/v1/status")).startsWith("HTTP/1.1 503").contains("belongs to no cluster yet");
 
         initializeCluster();
         client.put("users/1", new byte[] {'1'});
@@ -119,7 +118,10 @@ class NodeNetworkTest {
                 .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
                 .results()
                 .map(MatchResult::group)
-                .filter(name -> !name.contains("certificate"))
+                // FeedIT checks those that exist only after a read of a feed.
+                .filter(name -> !name.contains("certificate") && !name.startsWith("arcstore_feed_"))
+                // IncidentsIT checks those of a gateway, and ArchiveIT those of the coordinator of an archive.
+                .filter(name -> !name.matches("arcstore_(cluster_.*|archive_(lag_seconds|failing|base_age_seconds))"))
                 .toList();
 
         assertThat(fetchHttp("/metrics")).contains(names);
@@ -149,13 +151,11 @@ class NodeNetworkTest {
     @Test
     void obsoleteProtocolVersionIsRefusedWithBothVersions() throws IOException {
         Socket socket = openSocket();
-        sendBytes(socket, output -> output.writeInt(6).writeInt(Frames.MAGIC).writeShort(3));
+        sendBytes(socket, output -> output.writeInt(6).writeInt(Frames.MAGIC).writeShort(5));
 
         assertThat(readFrame(socket, Frames.HELLO_REPLY))
-                .isEqualTo(new HelloReply.Refused(
-                        ErrorCode.INVALID_REQUEST,
-                        "protocol version is 3, but release " + Release.CURRENT.version()
-                                + " needs 4 or later; upgrade the client"));
+                .asString()
+                .contains("INVALID_REQUEST", "protocol version is 5", "needs 6 or later", "upgrade the client");
     }
 
     @Test
@@ -218,27 +218,6 @@ class NodeNetworkTest {
     }
 
     @Test
-    void version4GetsTheTopologyWithoutTokensOfTheMetricsRole() throws IOException {
-        initializeCluster();
-        for (Role role : List.of(Role.METRICS, Role.READ)) {
-            String name = role.getName();
-            AccessToken token = new AccessToken(name, TokenText.computeDigest(name), role, List.of(), false);
-            client.callController(new ControllerRequest.CreateToken(token), TIMEOUT)
-                    .requireType(ControllerResponse.Committed.class);
-        }
-        Socket socket = openSocket();
-        exchangeHellos(socket, 4, new Hello.Client(TOKEN));
-
-        assertThat(callNode(socket, new ControllerRequest.ConfirmTopology(0))
-                        .requireType(Response.TopologyResult.class)
-                        .delta()
-                        .cluster()
-                        .tokens())
-                .map(AccessToken::role)
-                .containsExactly(Role.READ);
-    }
-
-    @Test
     void previousVersionCannotJoinAFinalizedCluster() throws IOException {
         initializeCluster();
         Socket socket = openSocket();
@@ -255,7 +234,7 @@ class NodeNetworkTest {
                         new ControllerRequest.ChangeMembers(
                                 new ControllerRequest.AddNodes(null, List.of(added)), false)))
                 .asString()
-                .contains("INVALID_REQUEST", "use the newer release");
+                .contains("INVALID_REQUEST", "run release " + Release.CURRENT.version());
     }
 
     @Test
@@ -265,6 +244,49 @@ class NodeNetworkTest {
         sendBytes(socket, output -> Frames.writeFrame(Frames.REQUEST, request, output));
 
         assertThat(readFrame(socket, Frames.RESPONSE).clockMillis()).isPositive();
+    }
+
+    @Test
+    void clientsAtTheConnectionLimitBlockNoHealthCheckCommandOrPeer() throws IOException {
+        initializeCluster();
+        int limit = DescriptorLimit.limitConnectionCount(
+                MemoryBudget.ofHeap(256 << 20).getConnectionCount());
+        Request probe = new Request.Probe(1, null, false);
+        List<Socket> admitted = new ArrayList<>();
+        List<Response> refusals = new ArrayList<>();
+        long nextRefreshNanos = System.nanoTime();
+        while (refusals.size() < limit / 4) {
+            Socket socket = openSession();
+            Response response = callNode(socket, probe);
+            if (response instanceof Response.ProbeResult) {
+                admitted.add(socket);
+            } else {
+                refusals.add(response);
+            }
+            // An admitted connection stays pinned only while it is used. Sequential round trips would take too long.
+            if (System.nanoTime() - nextRefreshNanos >= 0) {
+                for (Socket pinned : admitted) {
+                    sendBytes(pinned, output -> Frames.writeFrame(Frames.REQUEST, new RequestFrame(1, probe), output));
+                }
+                for (Socket pinned : admitted) {
+                    assertThat(readFrame(pinned, Frames.RESPONSE).response()).isInstanceOf(Response.ProbeResult.class);
+                }
+                nextRefreshNanos = System.nanoTime() + ConnectionSet.TICK_NANOS / 2;
+            }
+        }
+
+        assertThat(admitted).hasSize(limit - limit / 8);
+        assertThat(refusals).extracting("code").containsOnly(ErrorCode.OVERLOADED);
+        assertThat(fetchHttp("/health")).startsWith("HTTP/1.1 200");
+        assertThat(callNode(openSession(), new Request.GetNodeStatus())).isInstanceOf(Response.NodeStatus.class);
+        assertThat(exchangeHellos(createPeerHello(0))).isInstanceOf(HelloReply.Accepted.class);
+        assertThat(fetchHttp("/metrics"))
+                .contains("\narcstore_connection_limit " + limit + ".0\n", "\narcstore_connections ");
+
+        waitUntil(() -> fetchHttp("/metrics").contains("\narcstore_busy_connections 0.0\n"));
+        assertThat(callNode(openSession(), probe))
+                .as("a new client beside idle ones")
+                .isInstanceOf(Response.ProbeResult.class);
     }
 
     @Test
@@ -315,26 +337,36 @@ class NodeNetworkTest {
                 output -> IntStream.range(0, readCount)
                         .forEach(callId -> Frames.writeFrame(Frames.REQUEST, new RequestFrame(callId, read), output)));
 
-        for (int round = 0; round < 50; round++) {
-            assertThat(client.get("users/1")).isPresent();
+        // Unlike a client, a raw socket tells how many of the node's results were its own.
+        Socket other = openSession();
+        int otherResultCount = 50;
+        for (int resultCount = 0; resultCount < otherResultCount; ) {
+            resultCount += isResultOfRead(callNode(other, read)) ? 1 : 0;
             assertThat(((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT)
                             .metric()
                             .usedDirectMemory())
                     .isLessThan(readCount / 2L * documentBytes);
         }
-        long handledReadCount =
-                client.getStatus().nodes().getFirst().getCounters().get("reads");
-        int refusalCount = 0;
+        // The counter "reads" also has those that have started and wait for capacity, without a result.
+        long producedResultCount = client.getStatus().nodes().getFirst().getReplicas().stream()
+                .filter(replica -> replica.arc().id() != Arc.CONTROLLER_ID)
+                .mapToLong(ReplicaStatus::readCount)
+                .sum();
         for (int index = 0; index < readCount; index++) {
-            Response response = readFrame(stalled, Frames.RESPONSE).response();
-            if (!(response instanceof Response.ReadResult)) {
-                assertThat(response).extracting("code").isIn(ErrorCode.OVERLOADED, ErrorCode.NO_READ_MEMORY);
-                refusalCount++;
-            }
+            var _ = isResultOfRead(readFrame(stalled, Frames.RESPONSE).response());
         }
-        assertThat(handledReadCount - refusalCount)
+        assertThat(producedResultCount - otherResultCount)
                 .as("results produced before the stalled client read any")
-                .isLessThan(readCount / 2);
+                .isBetween(0L, readCount / 6L - 1);
+    }
+
+    /** Fails unless {@code response} is a result, or a refusal for lack of memory. */
+    private static boolean isResultOfRead(Response response) {
+        if (response instanceof Response.ReadResult) {
+            return true;
+        }
+        assertThat(response).extracting("code").isIn(ErrorCode.OVERLOADED, ErrorCode.NO_READ_MEMORY);
+        return false;
     }
 
     @Test
@@ -388,7 +420,7 @@ class NodeNetworkTest {
                 .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_LARGE);
     }
 
-    private void initializeCluster() {
+    void initializeCluster() {
         ClusterSettings settings = new ClusterSettings(1, RootDepths.DEFAULT, 1 << 20, 1 << 30, 600_000);
         client.callNode(
                         address,
@@ -398,7 +430,7 @@ class NodeNetworkTest {
                 .requireType(Response.Done.class);
     }
 
-    private String fetchHttp(String path) {
+    String fetchHttp(String path) {
         try (Socket socket = openSocket()) {
             sendBytes(
                     socket,
@@ -418,7 +450,7 @@ class NodeNetworkTest {
         return socket;
     }
 
-    private Socket openSession() throws IOException {
+    Socket openSession() throws IOException {
         Socket socket = openSocket();
         assertThat(exchangeHellos(socket, Release.CURRENT.formatVersion(), new Hello.Client(TOKEN)))
                 .isInstanceOf(HelloReply.Accepted.class);
@@ -441,7 +473,7 @@ class NodeNetworkTest {
         return readFrame(socket, Frames.HELLO_REPLY);
     }
 
-    private static Response callNode(Socket socket, Request request) throws IOException {
+    static Response callNode(Socket socket, Request request) throws IOException {
         sendBytes(socket, output -> Frames.writeFrame(Frames.REQUEST, new RequestFrame(1, request), output));
         return readFrame(socket, Frames.RESPONSE).response();
     }

@@ -57,7 +57,8 @@ class PeerTransportTest {
             ScanResult content = new ScanResult(List.of(), false);
             sender.sendFrame(
                     receiver,
-                    new PeerMessage.SnapshotChunk(1, 1, 1, null, new byte[4 << 20], content, false, false, 0, null));
+                    new PeerMessage.SnapshotChunk(
+                            1, 1, 1, null, new byte[4 << 20], content, false, false, 0, null, null));
 
             List<String> events = new ArrayList<>();
             while (!events.contains(FRAME_EVENT)) {

@@ -2,6 +2,7 @@ package io.arcstore.storage.api;
 
 import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Usage;
+import io.arcstore.model.compression.DictionarySet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -10,7 +11,7 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 
 /**
- * The applied state of all arcs of a node: documents by key prefix and position, and metadata by key. Writes, snapshots and
+ * The applied state of all arcs of a node: documents by key prefix and position, hidden rows, and metadata by key. Writes, snapshots and
  * flushes take effect in call order. After a crash it holds a prefix of the written batches that includes everything
  * flushed. A failed write stops the node.
  *
@@ -25,6 +26,9 @@ public interface DocumentStore extends StoreReader {
 
     /** Like {@link #read}, for a task that needs to know which batches it sees. */
     <T> void readVersioned(VersionedRead<T> task, Consumer<T> callback);
+
+    /** Like {@link #readVersioned}, but any thread may call it, and {@code callback} runs on the thread of the task. */
+    <T> void readDetached(VersionedRead<T> task, Consumer<T> callback);
 
     @Override
     default <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
@@ -54,6 +58,11 @@ public interface DocumentStore extends StoreReader {
 
     /** Returns the stored dictionaries, in any order. The store replaces each within the {@link ErasureDeadline}. */
     List<CompressionDictionary> listDictionaries();
+
+    /** Returns the same object until the dictionaries change. During a read it has each one that the view needs. Any thread may call it. */
+    default DictionarySet getDictionarySet() {
+        return DictionarySet.EMPTY;
+    }
 
     /** Trains a dictionary in the background, and passes it on if it is better than the current one. It does not add it. */
     void trainDictionary(Consumer<Optional<CompressionDictionary>> callback);

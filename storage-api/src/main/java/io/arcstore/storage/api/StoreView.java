@@ -1,5 +1,6 @@
 package io.arcstore.storage.api;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
@@ -16,6 +17,12 @@ public interface StoreView {
     @Nullable
     StoredDocument findDocument(int keyPrefix, Position position);
 
+    /** Like {@link #findDocument}, but may leave the document compressed. */
+    default @Nullable EncodedDocument findEncodedDocument(int keyPrefix, Position position) {
+        StoredDocument document = findDocument(keyPrefix, position);
+        return document == null ? null : EncodedDocument.ofPlain(document);
+    }
+
     /** Opens a cursor before the first document of a non-empty {@code interval}, in the given direction. */
     DocumentCursor openCursor(int keyPrefix, Interval interval, boolean isDescending);
 
@@ -28,4 +35,7 @@ public interface StoreView {
     /** Returns the lowest part of a non-empty {@code interval} that is marked as damaged, or null. */
     @Nullable
     Interval findDamagedInterval(int keyPrefix, Interval interval);
+
+    /** Returns the hidden rows of the same state. */
+    RowSource getRowSource();
 }

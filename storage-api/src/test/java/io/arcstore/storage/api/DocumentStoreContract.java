@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The promises of {@link DocumentStore}, which every implementation inherits as tests. */
@@ -90,6 +91,82 @@ public abstract class DocumentStoreContract extends StoreContract<DocumentStore>
         assertThat(scanVersions(store, 0, Interval.ofSubtree(encodeRoot(1)), true))
                 .containsExactly(5002L, 5001L);
         assertThat(awaitExactUsage(ARC_ID)).isEqualTo(sumUsage(documents));
+    }
+
+    /** The steps are: the preparation, its flush, the commit, a later batch, and their flush. */
+    @ParameterizedTest
+    @CsvSource({"0, 2", "1, 2", "2, 2", "3, 2", "4, 2", "5, 2", "2, 0", "4, 0", "5, 0"})
+    void crashAfterAnyStepOfAPreparedImportLeavesTheOldOrTheNewContent(int stepCount, int documentCount) {
+        List<StoredDocument> documents = IntStream.range(0, documentCount)
+                .mapToObj(child -> createPut(1, child, 5000 + child).document())
+                .toList();
+        DocumentImport imported = startReplacement(documents);
+        List<Runnable> steps = List.of(
+                () -> writeBatch(createPreparation(imported)),
+                () -> awaitCallback(store::flush),
+                imported::commit,
+                () -> writeBatch(List.of()),
+                () -> awaitCallback(store::flush));
+        steps.subList(0, stepCount).forEach(Runnable::run);
+
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            reopenStore();
+
+            if (stepCount < 2 && loadMetadata().equals(List.of("01=01"))) {
+                assertThat(scanVersions(store, 0, Interval.ALL, false)).hasSize(2000);
+            } else {
+                assertThat(loadMetadata()).containsExactly("01=02");
+                assertThat(scanVersions(store, 0, Interval.ALL, false))
+                        .isEqualTo(
+                                documents.stream().map(StoredDocument::version).toList());
+                assertThat(awaitExactUsage(ARC_ID)).isEqualTo(sumUsage(documents));
+            }
+        }
+    }
+
+    @Test
+    void restartRepeatsNeitherACancelledNorACommittedImport() {
+        DocumentImport cancelled =
+                startReplacement(List.of(createPut(1, 1, 5001).document()));
+        writeBatch(createPreparation(cancelled));
+        writeBatch(List.of(new StoreOperation.CancelImport(ARC_ID)));
+        awaitCallback(store::flush);
+        reopenStore();
+        assertThat(loadMetadata()).containsExactly("02=");
+        assertThat(scanVersions(store, 0, Interval.ALL, false)).isEmpty();
+
+        DocumentImport committed =
+                startReplacement(List.of(createPut(1, 1, 5001).document()));
+        writeBatch(createPreparation(committed));
+        awaitCallback(store::flush);
+        committed.commit();
+        writeBatch(List.of(createPut(1, 1, 5002), new PutMetadata(new byte[] {1}, new byte[] {3})));
+        awaitCallback(store::flush);
+        reopenStore();
+        assertThat(loadMetadata()).containsExactly("01=03");
+        assertThat(scanVersions(store, 0, Interval.ALL, false)).containsExactly(5002L);
+    }
+
+    /** Stores 2,000 documents and the metadata 01=01, and returns an import of {@code documents} after its last append. */
+    protected final DocumentImport startReplacement(List<StoredDocument> documents) {
+        writeBatch(createPuts(1, 0, 2000));
+        writeBatch(List.of(new PutMetadata(new byte[] {1}, new byte[] {1})));
+        awaitCallback(store::flush);
+        DocumentImport imported = store.startImport(ARC_ID, 0);
+        awaitCallback(callback -> imported.append(documents, true, callback));
+        return imported;
+    }
+
+    /** Returns a batch that replaces the documents and the metadata by the marker 02. The commit replaces that by 01=02. */
+    protected static List<StoreOperation> createPreparation(DocumentImport imported) {
+        return List.of(
+                new DeleteInterval(ARC_ID, 0, Interval.ALL),
+                new TrackUsage(ARC_ID, 0, Interval.ALL, Usage.ZERO),
+                new DeleteMetadata(new byte[] {1}),
+                new PutMetadata(new byte[] {2}, new byte[0]),
+                new StoreOperation.PrepareImport(
+                        imported,
+                        List.of(new PutMetadata(new byte[] {1}, new byte[] {2}), new DeleteMetadata(new byte[] {2}))));
     }
 
     @Test

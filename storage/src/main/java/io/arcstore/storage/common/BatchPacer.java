@@ -23,8 +23,16 @@ public final class BatchPacer {
 
     /** Returns how long to wait before the next batch. */
     public long getDelayNanos(long nowNanos) {
+        return Math.max(0, getIntervalNanos() - (nowNanos - lastBatchNanos));
+    }
+
+    public long getIntervalNanos() {
         double load = Math.clamp((itemsPerSecond - minItemsPerSecond) / (maxItemsPerSecond - minItemsPerSecond), 0, 1);
-        return Math.max(0, (long) (load * maxIntervalNanos) - (nowNanos - lastBatchNanos));
+        return (long) (load * maxIntervalNanos);
+    }
+
+    public double getItemsPerSecond() {
+        return itemsPerSecond;
     }
 
     /** Records a batch of {@code itemCount} items that started at {@code startNanos}. */

@@ -6,6 +6,9 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.row.KeyFamily;
+import io.arcstore.model.row.Row;
+import io.arcstore.model.row.RowKey;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreOperation.AddDictionary;
@@ -29,8 +32,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -49,7 +54,7 @@ final class BatchTranslator {
     /** The heap of a point delete, apart from its position and its key. */
     private static final int POINT_DELETE_OVERHEAD_BYTES = 200;
 
-    /** Only a bulk load has such batches. It may take every core, whereas other writes must leave them to reads. */
+    /** Only a busy writer compresses such batches on every core, since that delays pages. See journal/page-tail.md. */
     private static final long MIN_PARALLEL_BYTES = 3 << 20;
 
     private final RocksDatabase database;
@@ -61,6 +66,10 @@ final class BatchTranslator {
     private final EmptyIntervalTracker emptyIntervalTracker;
     private final WriteBatch target;
     private final NavigableMap<byte[], Change> changes = new TreeMap<>(Arrays::compareUnsigned);
+
+    /** The last value of each row, which is empty for a deletion. */
+    private final NavigableMap<byte[], Optional<byte[]>> rowChanges = new TreeMap<>(Arrays::compareUnsigned);
+
     private final Map<Integer, IntervalSet> rangeDeletionsByKeyPrefix = new HashMap<>();
     private final List<UncountedChange> uncountedChanges = new ArrayList<>();
     private long expandedBytes;
@@ -96,8 +105,23 @@ final class BatchTranslator {
         this.target = target;
     }
 
-    void translateBatch(List<StoreOperation> batch) throws RocksDBException {
-        Iterator<EncodedDocument> compressedPuts = compressPuts(batch).iterator();
+    void translateBatch(List<StoreOperation> batch, boolean isWriterBusy) throws RocksDBException {
+        if (batch.stream()
+                .anyMatch(operation -> operation instanceof StoreOperation.DeleteRow(RowKey key)
+                        && key.family() == KeyFamily.CHANGE)) {
+            reclaimer.recordChangeRowDeletion();
+        }
+        long deletedIndexBytes = 0;
+        for (StoreOperation operation : batch) {
+            if (operation instanceof StoreOperation.DeleteRow(RowKey key) && key.family() == KeyFamily.LOCAL_INDEX) {
+                deletedIndexBytes += key.getByteCount();
+            }
+        }
+        if (deletedIndexBytes > 0) {
+            reclaimer.recordIndexRowDeletion(deletedIndexBytes);
+        }
+        Iterator<EncodedDocument> compressedPuts =
+                compressPuts(batch, isWriterBusy).iterator();
         for (StoreOperation operation : batch) {
             switch (operation) {
                 case PutDocument(long arcId, int keyPrefix, StoredDocument document) ->
@@ -105,11 +129,26 @@ final class BatchTranslator {
                 case DeleteDocument(long arcId, int keyPrefix, Position position) ->
                     changeDocument(arcId, keyPrefix, new Change(position, null));
                 case DeleteInterval deletion -> deleteInterval(deletion);
+                case StoreOperation.PutRow(Row row) -> {
+                    // A purge later in this batch needs the column family.
+                    var _ = database.openRows();
+                    rowChanges.put(RecordCodec.encodeKey(row.key()), Optional.of(row.value()));
+                }
+                case StoreOperation.DeleteRow(RowKey key) ->
+                    rowChanges.put(RecordCodec.encodeKey(key), Optional.empty());
+                case StoreOperation.PurgeRows purge -> RowPurger.recordPurge(purge, database, damage, target);
                 case MarkDamaged(int keyPrefix, Interval interval) ->
                     damage.markRange(new KeyRange(keyPrefix, interval));
                 case PutMetadata(byte[] key, byte[] value) ->
                     target.put(database.metadata(), encodeMetadataKey(key), value);
                 case DeleteMetadata(byte[] key) -> target.delete(database.metadata(), encodeMetadataKey(key));
+                case StoreOperation.PrepareImport preparation -> {
+                    PreparedImport prepared =
+                            ((RocksImporter.TableImport) preparation.documents()).prepare(preparation.completion());
+                    target.put(database.metadata(), PreparedImport.encodeKey(prepared.arcId()), prepared.encodeValue());
+                }
+                case StoreOperation.CancelImport(long arcId) ->
+                    target.delete(database.metadata(), PreparedImport.encodeKey(arcId));
                 case AddDictionary(CompressionDictionary dictionary) ->
                     database.getDictionaries().writeDictionary(dictionary, database, target);
                 case TrackUsage tracking -> {
@@ -131,11 +170,26 @@ final class BatchTranslator {
                 target.put(entry.getKey(), RecordCodec.encodeValue(document));
             }
         }
+        writeRowChanges();
         usage.writeChanges(target);
         damage.writeChanges(readOptions, target);
     }
 
-    private List<EncodedDocument> compressPuts(List<StoreOperation> batch) {
+    private void writeRowChanges() throws RocksDBException {
+        ColumnFamilyHandle rows = database.findRows();
+        if (rows == null) {
+            return;
+        }
+        for (Map.Entry<byte[], Optional<byte[]>> change : rowChanges.entrySet()) {
+            if (change.getValue().isPresent()) {
+                target.put(rows, change.getKey(), change.getValue().get());
+            } else {
+                target.delete(rows, change.getKey());
+            }
+        }
+    }
+
+    private List<EncodedDocument> compressPuts(List<StoreOperation> batch, boolean isWriterBusy) {
         List<EncodedDocument> documents = new ArrayList<>();
         long byteCount = 0;
         for (StoreOperation operation : batch) {
@@ -147,7 +201,7 @@ final class BatchTranslator {
         if (database.getDictionaries().findCompressor() == null) {
             return documents;
         }
-        return (byteCount >= MIN_PARALLEL_BYTES ? documents.parallelStream() : documents.stream())
+        return (isWriterBusy && byteCount >= MIN_PARALLEL_BYTES ? documents.parallelStream() : documents.stream())
                 .map(database.getDictionaries()::compressDocument)
                 .toList();
     }

@@ -1,11 +1,10 @@
 package io.arcstore.storage.documents;
 
-import com.github.luben.zstd.ZstdDecompressCtx;
-import com.github.luben.zstd.ZstdDictDecompress;
-import com.github.luben.zstd.ZstdException;
 import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.compression.Decompressor;
+import io.arcstore.model.compression.DictionarySet;
 import io.arcstore.storage.common.CorruptDataException;
 import io.arcstore.storage.encoding.RecordCodec;
 import io.arcstore.storage.encoding.ValueCompressor;
@@ -13,13 +12,11 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -34,14 +31,14 @@ final class DictionaryTable implements AutoCloseable {
     /** The time of a deleted dictionary stays until no file holds that. Release 0.3.0 stores no time. */
     private final Map<Integer, Instant> trainingTimesById = new ConcurrentHashMap<>();
 
-    private final Deque<ZstdDecompressCtx> idleContexts = new ConcurrentLinkedDeque<>();
+    private volatile DictionarySet dictionarySet = DictionarySet.EMPTY;
     private volatile @Nullable ValueCompressor compressor;
 
     /** Guarded by the write lock. */
     private final Set<Integer> idsBeingErased = new HashSet<>();
 
-    /** The finalizer of {@code preparedDictionary} frees it after a deletion. */
-    private record Entry(CompressionDictionary dictionary, ZstdDictDecompress preparedDictionary) {}
+    /** A finalizer frees {@code decompressor}, because replies can hold it beyond its deletion and the end of the store. */
+    private record Entry(CompressionDictionary dictionary, Decompressor decompressor) {}
 
     private static byte[] encodeKey(CompressionDictionary dictionary) {
         return RecordCodec.encodeKey(
@@ -86,6 +83,7 @@ final class DictionaryTable implements AutoCloseable {
             Entry entry = entriesById.remove(id);
             if (entry != null) {
                 batch.delete(database.metadata(), encodeKey(entry.dictionary()));
+                publishDictionarySet();
             }
         }
     }
@@ -142,10 +140,11 @@ final class DictionaryTable implements AutoCloseable {
     void addDictionary(CompressionDictionary dictionary) {
         idsBeingErased.remove(dictionary.id());
         Entry previous =
-                entriesById.put(dictionary.id(), new Entry(dictionary, new ZstdDictDecompress(dictionary.content())));
+                entriesById.put(dictionary.id(), new Entry(dictionary, new Decompressor(dictionary.content())));
         if (previous != null && !Arrays.equals(previous.dictionary().content(), dictionary.content())) {
             throw new IllegalStateException("two dictionaries have the id " + dictionary.id());
         }
+        publishDictionarySet();
         ValueCompressor replaced = compressor;
         if (replaced == null || replaced.getDictionary().getRank() < dictionary.getRank()) {
             compressor = new ValueCompressor(dictionary);
@@ -153,6 +152,10 @@ final class DictionaryTable implements AutoCloseable {
                 replaced.close();
             }
         }
+    }
+
+    DictionarySet getDictionarySet() {
+        return dictionarySet;
     }
 
     List<CompressionDictionary> listDictionaries() {
@@ -174,14 +177,12 @@ final class DictionaryTable implements AutoCloseable {
     StoredDocument decompressDocument(EncodedDocument document) {
         byte[] json =
                 document.dictionaryId() == EncodedDocument.PLAIN ? document.payload() : decompressPayload(document);
-        return new StoredDocument(document.position(), document.version(), json);
+        return new StoredDocument(document.position(), document.version(), json, document.expiresAt());
     }
 
     /** No thread may use it any more. */
     @Override
     public void close() {
-        idleContexts.forEach(ZstdDecompressCtx::close);
-        entriesById.values().forEach(entry -> entry.preparedDictionary().close());
         if (compressor != null) {
             compressor.close();
         }
@@ -193,25 +194,18 @@ final class DictionaryTable implements AutoCloseable {
                 ByteBuffer.allocate(Integer.BYTES).putInt(id).array());
     }
 
+    private void publishDictionarySet() {
+        dictionarySet = new DictionarySet(
+                entriesById.values().stream().map(Entry::decompressor).toList());
+    }
+
     private byte[] decompressPayload(EncodedDocument document) {
-        Entry entry = entriesById.get(document.dictionaryId());
-        if (entry == null) {
-            throw new CorruptDataException("the metadata lacks the dictionary with id " + document.dictionaryId());
-        }
-        ZstdDecompressCtx idle = idleContexts.pollFirst();
-        ZstdDecompressCtx context = idle == null ? new ZstdDecompressCtx().setMagicless(true) : idle;
-        byte[] json = new byte[document.jsonBytes()];
         try {
-            int length = context.loadDict(entry.preparedDictionary())
-                    .decompressByteArray(json, 0, json.length, document.payload(), 0, document.payload().length);
-            if (length != json.length) {
-                throw new CorruptDataException("a value expands to " + length + " bytes; expected " + json.length);
-            }
-            return json;
-        } catch (ZstdException exception) {
-            throw new CorruptDataException("a value cannot be decompressed: " + exception.getMessage(), exception);
-        } finally {
-            idleContexts.addFirst(context);
+            return dictionarySet
+                    .getDecompressor(document.dictionaryId())
+                    .decompressFrame(document.payload(), document.payload().length, document.jsonBytes());
+        } catch (IllegalArgumentException exception) {
+            throw new CorruptDataException(String.valueOf(exception.getMessage()), exception);
         }
     }
 }

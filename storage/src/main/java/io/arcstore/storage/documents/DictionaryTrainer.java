@@ -11,6 +11,10 @@ import io.arcstore.storage.api.DocumentCursor;
 import io.arcstore.storage.encoding.SharedTokenFilter;
 import io.arcstore.storage.encoding.StoredUsage;
 import io.arcstore.storage.encoding.ValueCompressor;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -146,12 +150,22 @@ final class DictionaryTrainer {
             return Optional.empty();
         }
         SharedTokenFilter.scramblePrivateTokens(roots);
-        byte[][] samples = roots.stream().flatMap(List::stream).toArray(byte[][]::new);
-        long sampleBytes = Arrays.stream(samples).mapToLong(json -> json.length).sum();
-        byte[] content = new byte[(int) Math.min(MAX_DICTIONARY_BYTES, sampleBytes / SAMPLE_BYTES_PER_DICTIONARY_BYTE)];
-        try {
-            long length = Zstd.trainFromBuffer(samples, content);
-            return Zstd.isError(length) ? Optional.empty() : Optional.of(Arrays.copyOf(content, (int) length));
+        return trainOffHeap(roots.stream().flatMap(List::stream).toList());
+    }
+
+    /** With arrays, zstd-jni would stay in a JNI critical section throughout, which blocks every garbage collection. */
+    static Optional<byte[]> trainOffHeap(List<byte[]> samples) {
+        int[] sampleSizes = samples.stream().mapToInt(json -> json.length).toArray();
+        int sampleBytes = Arrays.stream(sampleSizes).sum();
+        try (Arena arena = Arena.ofConfined()) {
+            ByteBuffer input = arena.allocate(sampleBytes).asByteBuffer();
+            samples.forEach(input::put);
+            MemorySegment content =
+                    arena.allocate(Math.min(MAX_DICTIONARY_BYTES, sampleBytes / SAMPLE_BYTES_PER_DICTIONARY_BYTE));
+            long length = Zstd.trainFromBufferDirect(input.flip(), sampleSizes, content.asByteBuffer());
+            return Zstd.isError(length)
+                    ? Optional.empty()
+                    : Optional.of(content.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
         } catch (ZstdException _) {
             return Optional.empty();
         }

@@ -63,9 +63,9 @@ final class PrefetchedRange {
     }
 
     @Nullable
-    StoredDocument findDocument(Position position) {
+    EncodedDocument findDocument(Position position) {
         int index = Collections.binarySearch(positions, position);
-        return index < 0 ? null : decodeDocument(index);
+        return index < 0 ? null : documents.get(index);
     }
 
     DocumentCursor openCursor(Interval interval, boolean isDescending) {
@@ -101,10 +101,6 @@ final class PrefetchedRange {
         return index < 0 ? -1 - index : index;
     }
 
-    private StoredDocument decodeDocument(int index) {
-        return dictionaries.decompressDocument(documents.get(index));
-    }
-
     private final class Cursor implements DocumentCursor {
         private final boolean isDescending;
 
@@ -132,7 +128,12 @@ final class PrefetchedRange {
 
         @Override
         public StoredDocument getDocument() {
-            return decodeDocument(currentIndex);
+            return dictionaries.decompressDocument(getEncodedDocument());
+        }
+
+        @Override
+        public EncodedDocument getEncodedDocument() {
+            return documents.get(currentIndex);
         }
 
         @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.common.CorruptDataException;
 import io.arcstore.storage.common.DurableFiles;
+import io.arcstore.storage.common.ReopenRequiredException;
 import io.arcstore.storage.common.RocksErrors;
 import io.arcstore.storage.encoding.RecordCodec;
 import io.arcstore.storage.integrity.FileCopies;
@@ -18,9 +19,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
@@ -29,6 +33,8 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
@@ -44,8 +50,8 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * An open RocksDB with its two column families. It has no write-ahead log and flushes both families atomically, so a
- * crash leaves a prefix of the written batches.
+ * An open RocksDB with its column families. It has no write-ahead log and flushes all families atomically, so a crash leaves a
+ * prefix of the written batches. Release 0.3.1 cannot open the family of rows, so only the first row creates it.
  *
  * <p>The salvage thread reopens it, under the write lock of the {@link StoreWriter}. Any other thread must hold that lock
  * or the {@linkplain #getAccessLock access lock} while it uses a native handle, and must not keep one afterwards.
@@ -61,6 +67,7 @@ public final class RocksDatabase implements AutoCloseable {
     private final RocksOptions options;
     private final DBOptions databaseOptions;
     private final List<ColumnFamilyDescriptor> families;
+    private final ColumnFamilyDescriptor rowFamily;
     private final WriteOptions writeOptions;
     private final RocksEventListener listener;
     private final RootIteratorPool rootIterators;
@@ -70,9 +77,16 @@ public final class RocksDatabase implements AutoCloseable {
     /** Keeps an update of the copies from using an older list of files than the previous one. */
     private final Object copyUpdateMonitor = new Object();
 
-    private volatile @Nullable Handles handles;
+    /** One element for each running call of {@link #flushMemtables}. */
+    private final Set<FlushOptions> runningFlushes = ConcurrentHashMap.newKeySet();
 
-    private record Handles(RocksDB rocks, ColumnFamilyHandle documents, ColumnFamilyHandle metadata) {}
+    private volatile @Nullable RocksHandles handles;
+
+    /** Why {@link #handles} is null. A thread that waited for the lock can report its failure before the salvage does. */
+    private volatile @Nullable RuntimeException reopeningFailure;
+
+    /** Guarded by this. */
+    private boolean isCancelled;
 
     interface MetadataRead<T> {
         T run(RocksIterator iterator) throws RocksDBException;
@@ -89,7 +103,8 @@ public final class RocksDatabase implements AutoCloseable {
         databaseOptions = options.createDatabaseOptions(isCreationAllowed).setListeners(List.of(listener));
         families = List.of(
                 new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, options.createDocumentOptions()),
-                new ColumnFamilyDescriptor("metadata".getBytes(UTF_8), options.createMetadataOptions()));
+                new ColumnFamilyDescriptor(TableFile.METADATA_FAMILY.getBytes(UTF_8), options.createMetadataOptions()));
+        rowFamily = new ColumnFamilyDescriptor("rows".getBytes(UTF_8), options.createRowOptions());
         writeOptions = options.createWriteOptions();
     }
 
@@ -131,6 +146,60 @@ public final class RocksDatabase implements AutoCloseable {
         return getHandles().metadata();
     }
 
+    /** Returns null if the store has never held a row. */
+    @Nullable
+    ColumnFamilyHandle findRows() {
+        return getHandles().findRows();
+    }
+
+    /** Returns the column family of rows, which it creates if necessary. Only the holder of the write lock calls it. */
+    ColumnFamilyHandle openRows() throws RocksDBException {
+        ColumnFamilyHandle rows = findRows();
+        if (rows != null) {
+            return rows;
+        }
+        try {
+            rows = rocks().createColumnFamily(rowFamily);
+        } catch (RocksDBException exception) {
+            if (DataDisk.isOutOfSpace(exception)) {
+                // The family can exist now, without a handle.
+                disk.releaseTemporarySpace();
+                throw new ReopenRequiredException(
+                        "RocksDB could not create a column family: " + exception.getMessage());
+            }
+            throw exception;
+        }
+        getHandles().setRows(rows);
+        copies.updateManifestCopy();
+        // A flush of only the earlier families would store a batch without its rows.
+        List<FlushOptions> earlierFlushes = List.copyOf(runningFlushes);
+        while (earlierFlushes.stream().anyMatch(runningFlushes::contains)) {
+            LockSupport.parkNanos(FAILED_FLUSH_POLL_NANOS);
+        }
+        return rows;
+    }
+
+    /** Returns the column family of a key of a document or of a row. */
+    ColumnFamilyHandle getFamily(byte[] key) {
+        return RecordCodec.isRowKey(key) ? Objects.requireNonNull(findRows()) : documents();
+    }
+
+    List<ColumnFamilyHandle> listFamilies() {
+        return getHandles().listFamilies();
+    }
+
+    /** Returns the descriptors of the documents and, if they exist, of the rows. */
+    List<ColumnFamilyDescriptor> listDataFamilies() {
+        return findRows() == null ? List.of(families.getFirst()) : List.of(families.getFirst(), rowFamily);
+    }
+
+    /** {@code tables} hold documents or rows. */
+    Map<Integer, List<TableFile>> groupByFamilyId(List<TableFile> tables) {
+        return tables.stream()
+                .collect(Collectors.groupingBy(
+                        table -> getFamily(table.keys().start()).getID()));
+    }
+
     /** See {@link RocksEventListener#measureWrittenBytes}. */
     public long measureWrittenBytes() {
         return listener.measureWrittenBytes();
@@ -141,8 +210,8 @@ public final class RocksDatabase implements AutoCloseable {
         if (rocks().getLongProperty("rocksdb.num-running-compactions") == 0) {
             listener.forgetCompactions();
         }
-        long retainedBytes = rocks().getLongProperty("rocksdb.total-sst-files-size")
-                - rocks().getLongProperty("rocksdb.live-sst-files-size");
+        long retainedBytes = rocks().getAggregatedLongProperty("rocksdb.total-sst-files-size")
+                - rocks().getAggregatedLongProperty("rocksdb.live-sst-files-size");
         return Math.max(0, retainedBytes) + listener.sumCompactionOutputBytes();
     }
 
@@ -199,6 +268,11 @@ public final class RocksDatabase implements AutoCloseable {
         return new Options(databaseOptions, families.getFirst().getOptions()).setListeners(List.of());
     }
 
+    /** Like {@link #createTableOptions}, for tables of rows. */
+    Options createRowTableOptions() {
+        return new Options(databaseOptions, rowFamily.getOptions()).setListeners(List.of());
+    }
+
     /** Starts a salvage if {@code exception} is damage, and returns what the failed read throws. */
     RuntimeException reportFailure(RocksDBException exception) {
         if (!RocksErrors.isDamage(exception)) {
@@ -227,16 +301,18 @@ public final class RocksDatabase implements AutoCloseable {
     /** Any thread may call it. */
     void flushMemtables(boolean isBlocking) throws RocksDBException {
         getAccessLock().lock();
-        try (FlushOptions flushOptions = new FlushOptions()) {
+        FlushOptions flushOptions = new FlushOptions();
+        runningFlushes.add(flushOptions);
+        try (flushOptions) {
             awaitFailedFlushes();
             flushOptions.setWaitForFlush(isBlocking).setAllowWriteStall(true);
-            rocks().flush(flushOptions, List.of(documents(), metadata()));
+            rocks().flush(flushOptions, listFamilies());
             // RocksDB 11.8 can wait for each family with the memtable id of the other. If only one has changed since a
             // flush that
             // is still running, it then returns with that flush. Whatever a second call waits for is not older than
             // ours.
             if (isBlocking && rocks().getAggregatedLongProperty("rocksdb.num-immutable-mem-table") > 0) {
-                rocks().flush(flushOptions, List.of(documents(), metadata()));
+                rocks().flush(flushOptions, listFamilies());
             }
             if (isBlocking) {
                 listener.setFlushRequestFailed(false);
@@ -246,6 +322,7 @@ public final class RocksDatabase implements AutoCloseable {
             RocksErrors.throwIfReopenRequired(exception);
             throw exception;
         } finally {
+            runningFlushes.remove(flushOptions);
             getAccessLock().unlock();
         }
     }
@@ -389,13 +466,14 @@ public final class RocksDatabase implements AutoCloseable {
         synchronized (copyUpdateMonitor) {
             lock.writeLock().lock();
             try {
-                rocks().cancelAllBackgroundWork(true);
+                getHandles().stopBackgroundWork();
                 LiveFiles files = listLiveFiles();
                 List<TableFile> tables = files.findTables(names);
                 if (tables.size() != names.size()) {
                     throw new IllegalStateException(
                             "of the salvaged tables " + names + ", only " + tables + " are live");
                 }
+                Map<Integer, List<TableFile>> tablesByFamilyId = groupByFamilyId(tables);
                 closeHandles();
                 var _ = copies.restoreManifest(files.manifest());
                 for (TableFile table : files.tables()) {
@@ -403,10 +481,15 @@ public final class RocksDatabase implements AutoCloseable {
                         var _ = restorer.restoreLiveTable(table);
                     }
                 }
-                disk.runWithSpace(() -> RocksManifest.writeWithoutTables(files, tables, files.manifest()));
+                disk.runWithSpace(() -> RocksManifest.writeWithoutTables(files, tablesByFamilyId, files.manifest()));
                 disk.runWithSpace(this::openHandles);
                 suspendCompactions();
                 onReopened.run();
+                repeatCancellation();
+            } catch (IOException | RocksDBException | RuntimeException failure) {
+                reopeningFailure =
+                        failure instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(failure);
+                throw failure;
             } finally {
                 lock.writeLock().unlock();
             }
@@ -414,17 +497,23 @@ public final class RocksDatabase implements AutoCloseable {
         }
     }
 
-    /** Ends the calls that wait for a flush, which a full disk can delay forever. Any thread may call it. */
+    /** Ends the calls that wait for a compaction or a flush, which a full disk can delay forever. Any thread may call it. */
     synchronized void cancelBackgroundWork() {
-        if (handles != null) {
-            rocks().cancelAllBackgroundWork(false);
+        isCancelled = true;
+        repeatCancellation();
+    }
+
+    /** A cancellation during a reopening has missed the new handles. */
+    private synchronized void repeatCancellation() {
+        if (isCancelled && handles != null) {
+            getHandles().beginShutdown();
         }
     }
 
     @Override
     public void close() {
         if (handles != null) {
-            rocks().cancelAllBackgroundWork(true);
+            getHandles().stopBackgroundWork();
             updateCopies();
             closeHandles();
         }
@@ -433,8 +522,13 @@ public final class RocksDatabase implements AutoCloseable {
         listener.close();
     }
 
-    private Handles getHandles() {
-        return Objects.requireNonNull(handles, "the database is closed");
+    RocksHandles getHandles() {
+        RocksHandles current = handles;
+        if (current == null) {
+            throw Objects.requireNonNullElseGet(
+                    reopeningFailure, () -> new IllegalStateException("the database is closed"));
+        }
+        return current;
     }
 
     private void recoverFiles(boolean isCreationAllowed, Consumer<String> damagedTableConsumer) throws IOException {
@@ -470,26 +564,41 @@ public final class RocksDatabase implements AutoCloseable {
     private void openHandles() {
         List<ColumnFamilyHandle> opened = new ArrayList<>();
         try {
-            RocksDB rocks = RocksDB.open(databaseOptions, directory.toString(), families, opened);
-            handles = new Handles(rocks, opened.get(0), opened.get(1));
+            RocksDB rocks = RocksDB.open(databaseOptions, directory.toString(), listStoredFamilies(), opened);
+            RocksHandles created = new RocksHandles(rocks, opened.get(0), opened.get(1));
+            if (opened.size() > families.size()) {
+                created.setRows(opened.getLast());
+            }
+            handles = created;
             copies.updateManifestCopy();
         } catch (RocksDBException exception) {
             throw RocksErrors.toStartError(exception);
         }
     }
 
+    private List<ColumnFamilyDescriptor> listStoredFamilies() throws RocksDBException {
+        try (Options listOptions = new Options()) {
+            // An unreadable manifest lists nothing, and then fails the opening.
+            boolean hasRows = RocksDB.listColumnFamilies(listOptions, directory.toString()).stream()
+                    .anyMatch(name -> Arrays.equals(name, rowFamily.getName()));
+            return hasRows
+                    ? Stream.concat(families.stream(), Stream.of(rowFamily)).toList()
+                    : families;
+        }
+    }
+
     private synchronized void closeHandles() {
-        RocksDB rocks = rocks();
+        RocksHandles closed = getHandles();
         handles = null;
         rootIterators.clear();
         copies.updateManifestCopy();
-        rocks.close();
+        closed.close();
         copies.close();
     }
 
     /** While automatic compactions are disabled, their backlog stalls no write. */
     void setAutomaticCompaction(boolean isEnabled) throws RocksDBException {
-        for (ColumnFamilyHandle family : List.of(documents(), metadata())) {
+        for (ColumnFamilyHandle family : listFamilies()) {
             try {
                 rocks().setOptions(
                                 family,

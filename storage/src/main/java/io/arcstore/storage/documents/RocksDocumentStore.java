@@ -2,6 +2,7 @@ package io.arcstore.storage.documents;
 
 import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Usage;
+import io.arcstore.model.compression.DictionarySet;
 import io.arcstore.storage.api.DocumentImport;
 import io.arcstore.storage.api.DocumentStore;
 import io.arcstore.storage.api.ErasureDeadline;
@@ -10,6 +11,7 @@ import io.arcstore.storage.api.StoreSnapshot;
 import io.arcstore.storage.api.StoreView;
 import io.arcstore.storage.common.CallbackDispatcher;
 import io.arcstore.storage.common.RocksErrors;
+import io.arcstore.storage.common.TaskBatcher;
 import io.arcstore.storage.common.WorkerPool;
 import io.arcstore.storage.encoding.RecordCodec;
 import io.arcstore.storage.space.DataDisk;
@@ -49,8 +51,11 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     private final FileVerifier verifier;
     private final WorkerPool copier;
     private final WorkerPool readers;
+    private final TaskBatcher detachedReads;
     private final WorkerPool bulkReader;
+    private final WorkerPool concurrentReaders;
     private final WorkerPool flusher;
+    private final RowPurger purger;
     private final RocksImporter importer;
     private final DictionaryTrainer trainer;
     private final WorkerPool trainingThread;
@@ -72,18 +77,17 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                 () -> database.options().getMaxReaderCount(spaceMonitor.hasLargeDocuments()),
                 dispatcher,
                 database.getAccessLock());
+        detachedReads = new TaskBatcher(readers::submitTask, System::nanoTime);
         bulkReader = new WorkerPool("arcstore-bulk-reader", 1, dispatcher, database.getAccessLock());
+        concurrentReaders = new WorkerPool(
+                "arcstore-concurrent-reader", this::getBulkConcurrency, dispatcher, database.getAccessLock());
         flusher = new WorkerPool("arcstore-flusher", 1, dispatcher);
         copier = new WorkerPool("arcstore-file-copier", 1, dispatcher);
         writer = new StoreWriter(database, usage, reclaimer, spaceMonitor, bulkReader, dispatcher);
         salvager = new Salvager(database, writer, dispatcher);
         verifier = new FileVerifier(database, salvager, dispatcher);
-        importer = new RocksImporter(
-                database,
-                disk,
-                dispatcher,
-                (arcId, imported, ingestion) ->
-                        writer.commitImport(arcId, imported, () -> disk.retryWhileFull(ingestion::ingestDocuments)));
+        purger = new RowPurger(database, writer, dispatcher);
+        importer = new RocksImporter(database, disk, dispatcher, writer);
         trainer = new DictionaryTrainer(database, writer, usage);
         trainingThread = new WorkerPool("arcstore-dictionary", 1, dispatcher);
         migrator = new ValueMigrator(database, disk, writer, usage, reclaimer, dispatcher);
@@ -119,15 +123,20 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         List<String> damagedTableNames = new ArrayList<>();
         RocksDatabase database = disk.retryWhileFull(() ->
                 RocksDatabase.open(directory, disk, isCreationAllowed, memoryBudgetBytes, damagedTableNames::add));
+        RocksDocumentStore store;
         try {
-            RocksImporter.deleteAbandonedFiles(directory);
-            RocksDocumentStore store = new RocksDocumentStore(
+            store = new RocksDocumentStore(
                     database, disk, new FullCompactionSchedule(directory, disk, erasureDeadline), dispatcher);
+        } catch (IOException | RuntimeException exception) {
+            database.close();
+            throw exception;
+        }
+        try {
             store.startThreads(damagedTableNames);
             store.eraser.startErasing(erasureDeadline);
             return store;
         } catch (IOException | RuntimeException exception) {
-            database.close();
+            store.close();
             throw exception;
         }
     }
@@ -153,6 +162,11 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             boolean hadMarks = writer.hasMarks();
             writer.writeBatch(operations);
             dispatcher.dispatchCallback(onWritten);
+            if (database.findRows() != null
+                    && operations.stream().anyMatch(StoreOperation.PurgeRows.class::isInstance)) {
+                // Later flushes queue behind it.
+                flusher.submitTask(purger::completePurges);
+            }
             migrator.startIfDue();
             if (hadMarks && !writer.hasMarks()) {
                 salvager.releaseRetainedTables();
@@ -167,27 +181,37 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
 
     @Override
     public void flush(Runnable onDurable) {
-        writer.submitTask(() -> flusher.submitTask(() -> {
-            disk.runWithSpace(() -> database.flushMemtables(true));
-            // The log must keep these batches until their record in the manifest has a copy.
-            database.updateCopies();
-            dispatcher.dispatchCallback(onDurable);
-        }));
+        writer.submitTask(() -> {
+            List<Path> importFiles = importer.takeCommittedFiles();
+            flusher.submitTask(() -> {
+                disk.runWithSpace(() -> database.flushMemtables(true));
+                // The log must keep these batches until their record in the manifest has a copy.
+                database.updateCopies();
+                RocksImporter.deleteFiles(importFiles);
+                dispatcher.dispatchCallback(onDurable);
+            });
+        });
     }
 
     @Override
     public <T> void readVersioned(VersionedRead<T> task, Consumer<T> callback) {
-        readers.submitTask(() -> {
+        readers.submitTask(createReadTask(task, result -> dispatcher.dispatchCallback(() -> callback.accept(result))));
+    }
+
+    @Override
+    public <T> void readDetached(VersionedRead<T> task, Consumer<T> callback) {
+        detachedReads.submitTask(createReadTask(task, callback));
+    }
+
+    private <T> WorkerPool.Task createReadTask(VersionedRead<T> task, Consumer<T> callback) {
+        return () -> {
             StoreWriter.State state = writer.retainLatestState();
-            try {
-                runRead(
-                        new RocksView(state.snapshot(), reclaimer::reportTombstones),
-                        view -> task.run(view, state.batchCount()),
-                        callback);
+            try (RocksView view = new RocksView(state.snapshot(), reclaimer::reportTombstones)) {
+                callback.accept(task.run(view, state.batchCount()));
             } finally {
                 state.snapshot().release();
             }
-        });
+        };
     }
 
     @Override
@@ -212,6 +236,11 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
     @Override
     public List<CompressionDictionary> listDictionaries() {
         return database.getDictionaries().listDictionaries();
+    }
+
+    @Override
+    public DictionarySet getDictionarySet() {
+        return database.getDictionaries().getDictionarySet();
     }
 
     @Override
@@ -251,8 +280,9 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
             salvager.close();
             readers.close();
             bulkReader.close();
-            writer.close();
+            concurrentReaders.close();
             flusher.close();
+            writer.close();
             copier.close();
             importer.close();
             reclaimer.close();
@@ -267,7 +297,7 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         }
     }
 
-    private void startThreads(List<String> damagedTableNames) {
+    private void startThreads(List<String> damagedTableNames) throws IOException {
         EventHandler handler = new EventHandler();
         database.setEventHandler(handler);
         handler.onFilesChanged();
@@ -276,6 +306,12 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         migrator.startIfDue();
         salvager.addSuspects(damagedTableNames);
         salvager.releaseRetainedTables();
+        try {
+            purger.completePurges();
+            importer.recoverImports();
+        } catch (RocksDBException exception) {
+            throw RocksErrors.toStartError(exception);
+        }
     }
 
     private final class EventHandler implements RocksEventListener.Handler {
@@ -304,6 +340,12 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
         }
     }
 
+    /** Leaves a core to the event loop. Each thread may hold a large document. */
+    private int getBulkConcurrency() {
+        return database.options()
+                .limitThreadCount(2, Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 8));
+    }
+
     /** Each step passes through the writer and then the bulk reader, so capture, reads and release keep their order. */
     private final class BulkSnapshot implements StoreSnapshot {
         private @Nullable SharedSnapshot snapshot;
@@ -327,6 +369,17 @@ public final class RocksDocumentStore implements DocumentStore, AutoCloseable {
                 isClosed = true;
                 submitStep(SharedSnapshot::release);
             }
+        }
+
+        @Override
+        public int getConcurrency() {
+            return getBulkConcurrency();
+        }
+
+        @Override
+        public <T> void readConcurrently(Function<StoreView, T> task, Consumer<T> callback) {
+            writer.submitTask(() -> concurrentReaders.submitTask(
+                    () -> runRead(new RocksView(Objects.requireNonNull(snapshot), null), task, callback)));
         }
 
         private void submitStep(Consumer<SharedSnapshot> step) {

@@ -2,6 +2,7 @@ package io.arcstore.storage.documents;
 
 import io.arcstore.storage.common.RocksErrors;
 import io.arcstore.storage.integrity.FileCopies;
+import io.arcstore.storage.integrity.TableFile;
 import io.arcstore.storage.integrity.TableRestorer;
 import io.arcstore.storage.space.DataDisk;
 import java.io.File;
@@ -122,7 +123,7 @@ final class RocksEventListener extends AbstractEventListener {
         }
         RocksDBException result = new RocksDBException(creation.getStatus());
         if (RocksErrors.hasStatus(result, Status.Code.Ok)) {
-            boolean isMetadata = !creation.getColumnFamilyName().equals("default");
+            boolean isMetadata = creation.getColumnFamilyName().equals(TableFile.METADATA_FAMILY);
             if (!isMetadata
                     && creation.getReason() == TableFileCreationReason.COMPACTION
                     && disk.isCompactionShortOfInodes()) {

@@ -4,47 +4,46 @@ import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.row.Row;
 import io.arcstore.storage.api.DocumentImport;
+import io.arcstore.storage.api.RowMarks;
+import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.common.CallbackDispatcher;
-import io.arcstore.storage.common.RocksErrors;
+import io.arcstore.storage.common.DurableFiles;
 import io.arcstore.storage.common.WorkerPool;
 import io.arcstore.storage.encoding.KeyRange;
 import io.arcstore.storage.encoding.RecordCodec;
 import io.arcstore.storage.encoding.StoredUsage;
-import io.arcstore.storage.integrity.TableReader;
 import io.arcstore.storage.space.DataDisk;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
-import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.SstFileWriter;
-import org.rocksdb.WriteBatch;
 
 /**
- * Writes each {@link DocumentImport} as one table file and ingests that. The documents skip the writer thread, the
+ * Writes each {@link DocumentImport} as one table file, with a second one for its rows, and ingests those. The documents skip the writer thread, the
  * memtable and, where the file fits between existing ones, every compaction.
  */
 final class RocksImporter implements AutoCloseable {
     private static final int THREAD_COUNT = 4;
     private static final String FILE_SUFFIX = ".import";
-    private static final int MAX_BATCH_BYTES = 1 << 20;
 
     private final RocksDatabase database;
     private final DataDisk disk;
     private final Path directory;
     private final CallbackDispatcher dispatcher;
-    private final Committer committer;
+    private final StoreWriter writer;
     private final WorkerPool workers;
     private final Set<TableImport> openImports = ConcurrentHashMap.newKeySet();
 
@@ -52,45 +51,67 @@ final class RocksImporter implements AutoCloseable {
     private final Set<TableImport> pendingImports = ConcurrentHashMap.newKeySet();
 
     private final Options tableOptions;
+    private final Options rowTableOptions;
     private final EnvOptions fileOptions =
             new EnvOptions().setBytesPerSync(1 << 20).setAllowFallocate(false);
-    private long lastFileNumber;
 
-    /** Orders an ingestion among the writes of the store. */
-    interface Committer {
-        void commitImport(long arcId, StoredUsage usage, Ingestion ingestion);
-    }
+    /** Owned by the writer thread. */
+    private final List<Path> committedFiles = new ArrayList<>();
 
-    interface Ingestion {
-        /** Returns the ranges that were lost because the file of the import was damaged. */
-        List<KeyRange> ingestDocuments() throws RocksDBException;
-    }
-
-    RocksImporter(RocksDatabase database, DataDisk disk, CallbackDispatcher dispatcher, Committer committer) {
+    RocksImporter(RocksDatabase database, DataDisk disk, CallbackDispatcher dispatcher, StoreWriter writer) {
         this.database = database;
         this.disk = disk;
         this.directory = database.getDirectory();
         this.dispatcher = dispatcher;
-        this.committer = committer;
+        this.writer = writer;
         workers = new WorkerPool("arcstore-import", THREAD_COUNT, dispatcher);
         tableOptions = database.createTableOptions();
+        rowTableOptions = database.createRowTableOptions();
     }
 
-    /** Deletes the files of the imports that an earlier process did not commit. */
-    static void deleteAbandonedFiles(Path directory) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + FILE_SUFFIX)) {
-            for (Path file : files) {
-                Files.delete(file);
+    /**
+     * Durably commits the imports that an earlier process has prepared, and deletes all import files. It precedes any other write.
+     *
+     * <p>A preparation is stored with the deletion of the earlier documents, and deleted with the commit. So the range of such an
+     * import holds nothing but a part of its own content, and ingesting the file again is idempotent.
+     */
+    void recoverImports() throws IOException, RocksDBException {
+        List<PreparedImport> imports = PreparedImport.loadAll(database);
+        for (PreparedImport prepared : imports) {
+            if (Files.exists(directory.resolve(prepared.fileName()))) {
+                commitFile(prepared, null);
+            } else {
+                writer.writeInternalBatch(
+                        batch -> batch.delete(database.metadata(), PreparedImport.encodeKey(prepared.arcId())));
             }
         }
+        if (!imports.isEmpty()) {
+            disk.runWithSpace(() -> database.flushMemtables(true));
+            database.updateCopies();
+        }
+        deleteFiles(DurableFiles.listFiles(directory, "*" + FILE_SUFFIX));
     }
 
     DocumentImport startImport(long arcId, int keyPrefix) {
+        // A preparation can outlast a rollback, and must not then name the file of another import.
         TableImport started =
-                new TableImport(arcId, keyPrefix, directory.resolve("snapshot-" + ++lastFileNumber + FILE_SUFFIX));
+                new TableImport(arcId, keyPrefix, directory.resolve("snapshot-" + UUID.randomUUID() + FILE_SUFFIX));
         openImports.add(started);
         pendingImports.add(started);
         return started;
+    }
+
+    /** Returns the files of the commits since the last call, which the next flush makes obsolete. Only the writer thread calls it. */
+    List<Path> takeCommittedFiles() {
+        List<Path> files = List.copyOf(committedFiles);
+        committedFiles.clear();
+        return files;
+    }
+
+    static void deleteFiles(List<Path> files) throws IOException {
+        for (Path file : files) {
+            Files.deleteIfExists(file);
+        }
     }
 
     /**
@@ -112,19 +133,46 @@ final class RocksImporter implements AutoCloseable {
     @Override
     public void close() {
         workers.close();
-        openImports.forEach(open -> open.fileWriter.close());
+        List.copyOf(openImports).forEach(TableImport::closeWriter);
+        rowTableOptions.close();
         tableOptions.close();
         fileOptions.close();
     }
 
-    private final class TableImport implements DocumentImport {
+    /** @param usage null if the counter of the arc may already include the documents */
+    private void commitFile(PreparedImport prepared, @Nullable StoredUsage usage) throws IOException, RocksDBException {
+        writer.commitImport(prepared, usage, () -> ingestFiles(prepared));
+    }
+
+    /** Returns the ranges of the damaged files. */
+    private List<KeyRange> ingestFiles(PreparedImport prepared) throws IOException, RocksDBException {
+        Path file = directory.resolve(prepared.fileName());
+        List<KeyRange> lostRanges = new ArrayList<>();
+        if (prepared.range() != null && !new TableIngester(database, disk, database.documents()).ingestTable(file)) {
+            lostRanges.add(prepared.range());
+        }
+        Interval owners = prepared.rowOwners();
+        if (owners != null
+                && !new TableIngester(database, disk, database.openRows())
+                        .ingestTable(PreparedImport.getRowFile(file))) {
+            RowMarks.listKeyPrefixes().forEach(keyPrefix -> lostRanges.add(new KeyRange(keyPrefix, owners)));
+        }
+        return lostRanges;
+    }
+
+    final class TableImport implements DocumentImport {
         private final SstFileWriter fileWriter = new SstFileWriter(fileOptions, tableOptions);
+        private final SstFileWriter rowWriter = new SstFileWriter(fileOptions, rowTableOptions);
         private final long arcId;
         private final int keyPrefix;
         private final Path file;
         private volatile boolean isOutOfSpace;
         private volatile StoredUsage usage = StoredUsage.ZERO;
         private volatile Interval extent = Interval.ALL;
+        private volatile @Nullable Interval rowOwners;
+
+        /** Owned by the writer thread. */
+        private @Nullable PreparedImport prepared;
 
         /** An abort can overtake an append that is queued for another thread. */
         private boolean isAborted;
@@ -137,10 +185,19 @@ final class RocksImporter implements AutoCloseable {
 
         @Override
         public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
+            submitAppend(() -> writeDocuments(documents, isLast), onAppended);
+        }
+
+        @Override
+        public void appendRows(List<Row> rows, Runnable onAppended) {
+            submitAppend(() -> writeRows(rows), onAppended);
+        }
+
+        private void submitAppend(WorkerPool.Task append, Runnable onAppended) {
             workers.submitTask(() -> {
                 try {
-                    writeDocuments(documents, isLast);
-                } catch (RocksDBException exception) {
+                    append.run();
+                } catch (IOException | RocksDBException exception) {
                     if (!DataDisk.isOutOfSpace(exception)) {
                         throw exception;
                     }
@@ -160,15 +217,22 @@ final class RocksImporter implements AutoCloseable {
 
         @Override
         public void commit() {
-            if (usage.documentCount() > 0) {
-                committer.commitImport(arcId, usage, () -> {
-                    List<KeyRange> lostRanges = ingestFile();
-                    pendingImports.remove(this);
-                    return lostRanges;
-                });
-            } else {
+            writer.submitTask(() -> {
+                commitFile(prepared != null ? prepared : prepare(List.of()), usage);
+                committedFiles.addAll(listFiles());
                 pendingImports.remove(this);
-            }
+            });
+        }
+
+        /** Only the writer thread calls it. */
+        PreparedImport prepare(List<StoreOperation.MetadataChange> completion) {
+            prepared = new PreparedImport(
+                    arcId,
+                    String.valueOf(file.getFileName()),
+                    usage.documentCount() == 0 ? null : new KeyRange(keyPrefix, extent),
+                    rowOwners,
+                    completion.stream().map(PreparedImport.MetadataValue::of).toList());
+            return prepared;
         }
 
         @Override
@@ -177,7 +241,7 @@ final class RocksImporter implements AutoCloseable {
         }
 
         private synchronized void writeDocuments(List<StoredDocument> documents, boolean isLast)
-                throws RocksDBException {
+                throws IOException, RocksDBException {
             if (isAborted) {
                 return;
             }
@@ -201,49 +265,36 @@ final class RocksImporter implements AutoCloseable {
             if (isLast) {
                 if (usage.documentCount() > 0) {
                     fileWriter.finish();
+                } else {
+                    Files.createFile(file);
                 }
+                if (rowOwners != null) {
+                    rowWriter.finish();
+                }
+                DurableFiles.syncPath(directory);
                 closeWriter();
             }
         }
 
-        private List<KeyRange> ingestFile() throws RocksDBException {
-            try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
-                database.rocks()
-                        .ingestExternalFile(database.documents(), List.of(file.toString()), options.setMoveFiles(true));
-                return List.of();
-            } catch (RocksDBException exception) {
-                if (database.restoreAfterFailure(exception)) {
-                    return ingestFile();
+        private synchronized void writeRows(List<Row> rows) throws RocksDBException {
+            if (isAborted) {
+                return;
+            }
+            for (Row row : rows) {
+                Interval owner = Interval.ofDocument(row.key().owner());
+                Interval owners = rowOwners;
+                if (owners == null) {
+                    rowWriter.open(PreparedImport.getRowFile(file).toString());
+                    owners = owner;
                 }
-                database.reportDamageOrThrow(exception);
+                rowOwners = new Interval(
+                        Position.min(owners.start(), owner.start()), Position.max(owners.end(), owner.end()));
+                rowWriter.put(RecordCodec.encodeKey(row.key()), row.value());
             }
-            List<KeyRange> lostRanges = List.of();
-            try {
-                copyIntoMemtable();
-            } catch (RocksDBException exception) {
-                RocksErrors.throwUnlessDamage(exception);
-                lostRanges = List.of(new KeyRange(keyPrefix, extent));
-            }
-            workers.submitTask(this::deleteFile);
-            return lostRanges;
         }
 
-        /** Unlike an ingestion, this reads no table of the database. */
-        private void copyIntoMemtable() throws RocksDBException {
-            try (TableReader reader = new TableReader(file);
-                    ReadOptions readOptions = new ReadOptions();
-                    SstFileReaderIterator iterator = reader.openIterator(readOptions.setTotalOrderSeek(true));
-                    WriteBatch batch = new WriteBatch()) {
-                for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
-                    batch.put(iterator.key(), iterator.value());
-                    if (batch.getDataSize() >= MAX_BATCH_BYTES) {
-                        database.writeBatch(batch);
-                        batch.clear();
-                    }
-                }
-                iterator.status();
-                database.writeBatch(batch);
-            }
+        private List<Path> listFiles() {
+            return List.of(file, PreparedImport.getRowFile(file));
         }
 
         private synchronized void refuseIfUnfinished() throws IOException {
@@ -257,11 +308,12 @@ final class RocksImporter implements AutoCloseable {
             isAborted = true;
             pendingImports.remove(this);
             closeWriter();
-            Files.deleteIfExists(file);
+            deleteFiles(listFiles());
         }
 
         private void closeWriter() {
             fileWriter.close();
+            rowWriter.close();
             openImports.remove(this);
         }
     }

@@ -165,6 +165,17 @@ final class RocksOptions implements AutoCloseable {
                 // A reverse step decodes from the previous restart point, and keys are small beside documents.
                 .setBlockRestartInterval(8)
                 .setPinL0FilterAndIndexBlocksInCache(true);
+        return createLeveledOptions(table).useFixedLengthPrefixExtractor(RecordCodec.ROOT_PREFIX_BYTES);
+    }
+
+    /** Most lookups of rows are for absent keys. */
+    ColumnFamilyOptions createRowOptions() {
+        return createLeveledOptions(createTableConfig()
+                .setFilterPolicy(registerObject(new BloomFilter(FILTER_BITS_PER_KEY)))
+                .setPinL0FilterAndIndexBlocksInCache(true));
+    }
+
+    private ColumnFamilyOptions createLeveledOptions(BlockBasedTableConfig table) {
         // Only Options, not ColumnFamilyOptions, has a setter for the collector.
         Options collectorOptions = registerObject(new Options());
         collectorOptions.setTablePropertiesCollectorFactory(
@@ -172,7 +183,6 @@ final class RocksOptions implements AutoCloseable {
                         TOMBSTONE_WINDOW_ENTRIES, TOMBSTONE_WINDOW_ENTRIES / 2, 0))));
         return registerObject(new ColumnFamilyOptions(collectorOptions))
                 .setTableFormatConfig(table)
-                .useFixedLengthPrefixExtractor(RecordCodec.ROOT_PREFIX_BYTES)
                 .setMemtablePrefixBloomSizeRatio(0.01)
                 .setMemtableWholeKeyFiltering(true)
                 .setMemtableMaxRangeDeletions(MAX_MEMTABLE_RANGE_TOMBSTONES)

@@ -1,10 +1,12 @@
 package io.arcstore.storage.documents;
 
+import io.arcstore.model.EncodedDocument;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.DocumentCursor;
+import io.arcstore.storage.api.RowSource;
 import io.arcstore.storage.api.StoreView;
 import io.arcstore.storage.encoding.KeyRange;
 import io.arcstore.storage.encoding.RecordCodec;
@@ -48,6 +50,12 @@ final class RocksView implements StoreView, AutoCloseable {
 
     @Override
     public @Nullable StoredDocument findDocument(int keyPrefix, Position position) {
+        EncodedDocument document = findEncodedDocument(keyPrefix, position);
+        return document == null ? null : database.getDictionaries().decompressDocument(document);
+    }
+
+    @Override
+    public @Nullable EncodedDocument findEncodedDocument(int keyPrefix, Position position) {
         if (prefetched != null && prefetched.coversPosition(keyPrefix, position)) {
             return prefetched.findDocument(position);
         }
@@ -56,13 +64,10 @@ final class RocksView implements StoreView, AutoCloseable {
         }
         try {
             byte[] value = database.rocks().get(snapshot.getReadOptions(), RecordCodec.encodeKey(keyPrefix, position));
-            return value == null
-                    ? null
-                    : database.getDictionaries()
-                            .decompressDocument(RecordCodec.decodeValue(position, value, value.length));
+            return value == null ? null : RecordCodec.decodeValue(position, value, value.length);
         } catch (RocksDBException exception) {
             if (database.restoreAfterFailure(exception)) {
-                return findDocument(keyPrefix, position);
+                return findEncodedDocument(keyPrefix, position);
             }
             throw database.reportFailure(exception);
         }
@@ -98,6 +103,11 @@ final class RocksView implements StoreView, AutoCloseable {
     @Override
     public @Nullable Interval findDamagedInterval(int keyPrefix, Interval interval) {
         return snapshot.hasMarks() ? getMarks().findMarkedPart(new KeyRange(keyPrefix, interval), false) : null;
+    }
+
+    @Override
+    public RowSource getRowSource() {
+        return new RocksRowSource(snapshot);
     }
 
     /** Opens a cursor that ignores damage marks. */

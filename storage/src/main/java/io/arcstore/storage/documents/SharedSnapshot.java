@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.Snapshot;
 
 /** A reference-counted RocksDB snapshot. Reads share one, because taking one locks the mutex of the database. */
@@ -16,7 +15,7 @@ final class SharedSnapshot {
     private static final int BULK_READAHEAD_BYTES = 128 << 10;
 
     private final RocksDatabase database;
-    private final RocksDB rocks;
+    private final RocksHandles handles;
     private final boolean hasMarks;
     private final Snapshot snapshot;
     private final ReadOptions readOptions;
@@ -27,8 +26,8 @@ final class SharedSnapshot {
     SharedSnapshot(RocksDatabase database, boolean isCacheFilled, boolean hasMarks) {
         this.database = database;
         this.hasMarks = hasMarks;
-        rocks = database.rocks();
-        snapshot = rocks.getSnapshot();
+        handles = database.getHandles();
+        snapshot = handles.openSnapshot();
         readOptions = new ReadOptions()
                 .setSnapshot(snapshot)
                 .setFillCache(isCacheFilled)
@@ -46,7 +45,7 @@ final class SharedSnapshot {
 
     /** Returns the options that read this snapshot. Nobody modifies them. */
     ReadOptions getReadOptions() {
-        if (rocks.isClosed()) {
+        if (handles.rocks().isClosed()) {
             throw new DamagedDataException("the snapshot precedes the removal of a damaged table");
         }
         return readOptions;
@@ -55,7 +54,7 @@ final class SharedSnapshot {
     /** Returns null after a reopening of the database. */
     @Nullable
     Snapshot findSnapshot() {
-        return rocks.isClosed() ? null : snapshot;
+        return handles.rocks().isClosed() ? null : snapshot;
     }
 
     Map<RootKey, List<Interval>> getEmptyIntervals() {
@@ -75,9 +74,7 @@ final class SharedSnapshot {
     void release() {
         if (referenceCount.decrementAndGet() == 0) {
             readOptions.close();
-            if (!rocks.isClosed()) {
-                rocks.releaseSnapshot(snapshot);
-            }
+            handles.releaseSnapshot(snapshot);
         }
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.Range;
@@ -42,6 +43,8 @@ final class SpaceReclaimer implements AutoCloseable {
     /** Each range also costs a flush and a compaction of level 0, so more are left to a full compaction that is due. */
     private static final int MAX_RANGES_BEFORE_FULL_COMPACTION = 4;
 
+    private static final long MIN_DELETED_INDEX_BYTES = 1 << 20;
+
     private final RocksDatabase database;
     private final DataDisk disk;
     private final FullCompactionSchedule schedule;
@@ -56,6 +59,9 @@ final class SpaceReclaimer implements AutoCloseable {
     private final ReclamationPolicy policy = new ReclamationPolicy(this::estimateRangeBytes);
     private boolean isRoundQueued;
     private boolean isFullCompactionDue;
+    private boolean hasDeletedChangeRows;
+    private long deletedIndexBytes;
+    private boolean isRowCompactionDue;
     private long nextReportNanos = System.nanoTime();
 
     private interface Compaction {
@@ -79,6 +85,16 @@ final class SpaceReclaimer implements AutoCloseable {
 
     void recordRangeDeletion(KeyRange range, boolean isRemovedArc) {
         pendingUpdates.add(isRemovedArc ? () -> policy.recordRemovedArc(range) : () -> policy.addDueRange(range));
+    }
+
+    /** Change rows can take more space than the documents. RocksDB frees it by itself, but a full disk cannot wait for that. */
+    void recordChangeRowDeletion() {
+        pendingUpdates.add(() -> hasDeletedChangeRows = true);
+    }
+
+    /** Nothing overwrites the rows of a dropped index, so RocksDB alone could keep them and their tombstones. */
+    void recordIndexRowDeletion(long byteCount) {
+        pendingUpdates.add(() -> deletedIndexBytes += byteCount);
     }
 
     /** @param counter null if the arc is no longer tracked */
@@ -109,6 +125,7 @@ final class SpaceReclaimer implements AutoCloseable {
 
     synchronized void reportGarbage(Horizon horizon, long tableBytes, long garbageBytes) {
         isFullCompactionDue = schedule.isDue(horizon, tableBytes, garbageBytes);
+        isRowCompactionDue = (hasDeletedChangeRows && disk.getSpace().isFull()) || hasManyDeletedIndexRows();
         queueRoundIfDue();
     }
 
@@ -116,10 +133,13 @@ final class SpaceReclaimer implements AutoCloseable {
         return isRoundQueued;
     }
 
+    /**
+     * Must follow {@link RocksDatabase#cancelBackgroundWork}, which ends the running compactions. The flag
+     * {@code CompactRangeOptions.canceled} cannot: RocksDB sets it at each abort, which would cancel all later compactions too.
+     */
     @Override
     public void close() {
         closeSignal.countDown();
-        compactionOptions.setCanceled(true);
         compactor.close();
         compactionOptions.close();
     }
@@ -131,7 +151,7 @@ final class SpaceReclaimer implements AutoCloseable {
     }
 
     private synchronized boolean updateRoundQueued() {
-        isRoundQueued = isFullCompactionDue || policy.hasDueRanges();
+        isRoundQueued = isFullCompactionDue || isRowCompactionDue || policy.hasDueRanges();
         return isRoundQueued;
     }
 
@@ -154,6 +174,7 @@ final class SpaceReclaimer implements AutoCloseable {
         Deque<KeyRange> ranges = takeRanges();
         database.getAccessLock().lock();
         try {
+            compactRowsIfDue();
             while (!ranges.isEmpty() && !(ranges.size() > MAX_RANGES_BEFORE_FULL_COMPACTION && isFullCompactionDue())) {
                 KeyRange range = ranges.getFirst();
                 database.rocks()
@@ -172,6 +193,46 @@ final class SpaceReclaimer implements AutoCloseable {
             database.getAccessLock().unlock();
             restoreRanges(ranges);
         }
+    }
+
+    private void compactRowsIfDue() throws RocksDBException, IOException {
+        if (!takeRowCompaction()) {
+            return;
+        }
+        try {
+            database.flushMemtables(true);
+            ColumnFamilyHandle rows = database.findRows();
+            if (rows != null) {
+                database.rocks().compactRange(rows, null, null, compactionOptions);
+            }
+        } catch (RocksDBException failure) {
+            restoreRowCompaction();
+            throw failure;
+        }
+        disk.applyBudget();
+    }
+
+    private synchronized boolean takeRowCompaction() {
+        boolean isDue = isRowCompactionDue;
+        isRowCompactionDue = false;
+        hasDeletedChangeRows &= !isDue;
+        deletedIndexBytes = isDue ? 0 : deletedIndexBytes;
+        return isDue;
+    }
+
+    /** A stored row takes about a quarter of its logical size, so this holds once that share of all rows is deleted. */
+    private boolean hasManyDeletedIndexRows() {
+        ColumnFamilyHandle rows = deletedIndexBytes < MIN_DELETED_INDEX_BYTES ? null : database.findRows();
+        return rows != null
+                && (disk.getSpace().isFull()
+                        || deletedIndexBytes
+                                >= database.rocks()
+                                        .getColumnFamilyMetaData(rows)
+                                        .size());
+    }
+
+    private synchronized void restoreRowCompaction() {
+        hasDeletedChangeRows = true;
     }
 
     /** Compacts on the calling thread. Returns false if it must be repeated, or a snapshot is older than {@code minSequence}. */
@@ -216,6 +277,10 @@ final class SpaceReclaimer implements AutoCloseable {
         database.flushMemtables(true);
         database.rocks().compactRange(database.metadata(), null, null, compactionOptions);
         if (includesDocuments) {
+            ColumnFamilyHandle rows = database.findRows();
+            if (rows != null) {
+                database.rocks().compactRange(rows, null, null, compactionOptions);
+            }
             database.rocks().compactRange(database.documents(), null, null, compactionOptions);
             schedule.recordCompaction(horizon);
         }

@@ -7,7 +7,6 @@ import io.arcstore.storage.encoding.StoredUsage;
 import io.arcstore.storage.integrity.ParitySidecar;
 import io.arcstore.storage.space.DataDisk;
 import io.arcstore.storage.space.StoreFootprint;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -85,7 +84,7 @@ final class StoreSpaceMonitor implements AutoCloseable {
                 && database.rocks().getLongProperty("rocksdb.cur-size-all-mem-tables") > maxBytes) {
             LockSupport.parkNanos(FLUSH_POLL_NANOS);
         }
-        for (ColumnFamilyHandle family : List.of(database.documents(), database.metadata())) {
+        for (ColumnFamilyHandle family : database.listFamilies()) {
             while (!dispatcher.isStopped()
                     && database.rocks().getLongProperty(family, "rocksdb.num-immutable-mem-table")
                             >= RocksOptions.MAX_MEMTABLE_COUNT) {
@@ -150,18 +149,29 @@ final class StoreSpaceMonitor implements AutoCloseable {
         reclaimer.reportGarbage(Horizon.measureHorizon(rocks), tables.fileBytes(), garbageBytes);
         long metadataBytes = rocks.getLongProperty(metadata, "rocksdb.live-sst-files-size");
         long compactionBytes = database.options().getCompactionBytes(tables.topLevelBytes());
+        // The tables of rows take used space, but add nothing to the capacity for documents.
+        ColumnFamilyHandle rows = database.findRows();
+        long rowCompactionBytes = rows == null
+                ? 0
+                : Math.min(
+                        rocks.getLongProperty(rows, "rocksdb.live-sst-files-size"),
+                        database.options().getCompactionBytes(0));
         long outputBytes = Math.min(tables.fileBytes(), database.options().getCompactionBytes(0));
         long backlogBytes = Math.min(tables.fileBytes(), compactionBytes) - outputBytes;
         boolean isCompactionRunning = rocks.getLongProperty("rocksdb.num-running-compactions") > 0;
         disk.setCompactionState(
-                (int) ((outputBytes + backlogBytes) / database.options().getTargetTableBytes()), isCompactionRunning);
+                (int) ((outputBytes + backlogBytes + rowCompactionBytes)
+                        / database.options().getTargetTableBytes()),
+                isCompactionRunning);
         return new StoreFootprint(
                 ParitySidecar.addSidecarBytes(tables.fileBytes()),
                 tables.getCompressionRatio(live),
-                ParitySidecar.addSidecarBytes(
-                        rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables") + metadataBytes),
+                ParitySidecar.addSidecarBytes(rocks.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables")
+                        + metadataBytes
+                        + rowCompactionBytes),
                 ParitySidecar.addSidecarBytes(compactionBytes),
-                ParitySidecar.addSidecarBytes(database.measureTransientBytes() + backlogBytes),
+                ParitySidecar.addSidecarBytes(database.measureTransientBytes()),
+                ParitySidecar.addSidecarBytes(backlogBytes),
                 database.measureWrittenBytes(),
                 isFlushDue
                         || reclaimer.isBusy()

@@ -11,6 +11,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
@@ -31,6 +32,9 @@ final class StoreWriter implements AutoCloseable {
     private final EmptyIntervalTracker emptyIntervalTracker = new EmptyIntervalTracker();
     private final Lock writeLock = new ReentrantLock(true);
     private final WorkerPool thread;
+    /** A batch that starts before this time finds the writer busy for over a third of its time. */
+    private long busyUntilNanos = System.nanoTime();
+
     /** Reused, so that its native buffer is allocated once, unless a batch is larger than its share of the memory. */
     private WriteBatch writeBatch = new WriteBatch();
 
@@ -41,6 +45,11 @@ final class StoreWriter implements AutoCloseable {
 
     interface BatchFiller {
         void fillBatch(WriteBatch batch) throws RocksDBException;
+    }
+
+    interface Ingestion {
+        /** Returns the ranges that were lost because a file of the import is damaged. */
+        List<KeyRange> ingestTables() throws IOException, RocksDBException;
     }
 
     StoreWriter(
@@ -93,18 +102,37 @@ final class StoreWriter implements AutoCloseable {
         }
     }
 
-    void commitImport(long arcId, StoredUsage importedUsage, RocksImporter.Ingestion ingestion) {
-        submitTask(() -> {
-            List<KeyRange> lostRanges = ingestion.ingestDocuments();
-            writeInternalBatch(_ -> {
-                emptyIntervalTracker.clear();
-                usage.recordImport(arcId, importedUsage);
-                for (KeyRange lostRange : lostRanges) {
-                    damage.markRange(lostRange);
-                    usage.invalidateCounter(arcId);
-                }
-            });
-        });
+    /** Like {@link #writeInternalBatch}, for {@code operations}. */
+    void writeInternalOperations(List<StoreOperation> operations) throws RocksDBException {
+        writeLock.lock();
+        try {
+            applyBatch(operations, latestState.batchCount());
+        } finally {
+            writeLock.unlock();
+        }
+    }
+
+    /**
+     * Runs {@code ingestion}, and writes the final operations in a batch that does not count as one. Any thread may call it.
+     *
+     * @param importedUsage null if it is unknown, so that the arc is measured
+     */
+    void commitImport(PreparedImport prepared, @Nullable StoredUsage importedUsage, Ingestion ingestion)
+            throws IOException, RocksDBException {
+        writeLock.lock();
+        try {
+            List<KeyRange> lostRanges = ingestion.ingestTables();
+            lostRanges.forEach(damage::markRange);
+            if (importedUsage == null || !lostRanges.isEmpty()) {
+                usage.invalidateCounter(prepared.arcId());
+            } else {
+                usage.recordImport(prepared.arcId(), importedUsage);
+            }
+            emptyIntervalTracker.clear();
+            applyBatch(prepared.listFinalOperations(), latestState.batchCount());
+        } finally {
+            writeLock.unlock();
+        }
     }
 
     /** Removes the document tables that a {@link TableSalvage} has made redundant. */
@@ -182,6 +210,7 @@ final class StoreWriter implements AutoCloseable {
         if (isOversized) {
             replaceWriteBatch(Math.toIntExact(2 * batchBytes));
         }
+        long startNanos = System.nanoTime();
         new BatchTranslator(
                         database,
                         latestState.snapshot().getReadOptions(),
@@ -191,9 +220,11 @@ final class StoreWriter implements AutoCloseable {
                         reclaimer,
                         emptyIntervalTracker,
                         writeBatch)
-                .translateBatch(operations);
+                .translateBatch(operations, startNanos - busyUntilNanos < 0);
 
         database.writeBatch(writeBatch);
+        long endNanos = System.nanoTime();
+        busyUntilNanos = endNanos + 2 * (endNanos - startNanos);
         writeBatch.clear();
         if (isOversized) {
             replaceWriteBatch(0);
@@ -227,9 +258,11 @@ final class StoreWriter implements AutoCloseable {
 
     private static LongSummaryStatistics measureDocuments(List<StoreOperation> operations) {
         return operations.stream()
-                .mapToLong(operation -> operation instanceof StoreOperation.PutDocument put
-                        ? put.document().getByteCount()
-                        : 0)
+                .mapToLong(operation -> switch (operation) {
+                    case StoreOperation.PutDocument put -> put.document().getByteCount();
+                    case StoreOperation.PutRow put -> put.row().getByteCount();
+                    default -> 0;
+                })
                 .summaryStatistics();
     }
 

@@ -26,7 +26,7 @@ import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.WriteBatch;
 
 /**
- * Makes damaged document tables redundant, while reads and writes continue. Afterwards each position is marked as damaged,
+ * Makes damaged tables of documents or rows redundant, while reads and writes continue. Afterwards each position is marked as damaged,
  * or has the same content with and without those tables.
  *
  * <ol>
@@ -112,7 +112,7 @@ final class TableSalvage {
                         .setTotalOrderSeek(true)
                         .setFillCache(false)
                         .setIterateUpperBound(end);
-                RocksIterator iterator = shadow.openIterator(options)) {
+                RocksIterator iterator = shadow.openIterator(span.start(), options)) {
             iterator.seek(span.start());
             task.run(options, iterator);
         }
@@ -122,7 +122,10 @@ final class TableSalvage {
     private List<KeySpan> compareByScan(KeySpan span, ReadOptions options, RocksIterator shadow)
             throws RocksDBException {
         try (var scan = new DamageSkippingScan<>(
-                () -> database.rocks().newIterator(options), RocksIterator::key, span, cancellationCheck)) {
+                () -> database.rocks().newIterator(database.getFamily(span.start()), options),
+                RocksIterator::key,
+                span,
+                cancellationCheck)) {
             scan.seekToFirst();
             byte[] shadowKey = readKey(shadow);
             for (byte[] key; (key = selectFirst(scan.getKey(), shadowKey)) != null; ) {
@@ -232,9 +235,9 @@ final class TableSalvage {
                 damage.markRange(range);
             }
         } else if (lookup.value() == null) {
-            batch.delete(key);
+            batch.delete(database.getFamily(key), key);
         } else {
-            batch.put(key, lookup.value());
+            batch.put(database.getFamily(key), key, lookup.value());
         }
     }
 
@@ -245,7 +248,7 @@ final class TableSalvage {
     /** Returns null if the answer depends on a damaged block. */
     private @Nullable Lookup lookUpKey(byte[] key) throws RocksDBException {
         try {
-            return new Lookup(database.rocks().get(key));
+            return new Lookup(database.rocks().get(database.getFamily(key), key));
         } catch (RocksDBException exception) {
             RocksErrors.throwUnlessDamage(exception);
             return database.restoreAfterFailure(exception) ? lookUpKey(key) : null;

@@ -3,6 +3,8 @@ package io.arcstore.storage.encoding;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Stripe;
+import io.arcstore.model.row.RowRange;
+import io.arcstore.storage.api.RowMarks;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,8 +23,17 @@ public record KeySpan(byte[] start, byte[] end) {
         return isBefore(start, other.end) && isBefore(other.start, end);
     }
 
-    /** Returns the non-empty ranges that have exactly the document keys of this span. */
+    /** Returns the non-empty ranges that have exactly the document keys of this span or, for a span of rows, the {@link RowMarks} that cover it. */
     public List<KeyRange> toRanges() {
+        if (RecordCodec.isRowKey(start)) {
+            RowRange rows = new RowRange(
+                    RecordCodec.decodeKeySuffix(start),
+                    RecordCodec.isRowKey(end) ? RecordCodec.decodeKeySuffix(end) : RowRange.ALL.end());
+            return rows.findOwners().toList().stream()
+                    .flatMap(owners ->
+                            RowMarks.listKeyPrefixes().stream().map(keyPrefix -> new KeyRange(keyPrefix, owners)))
+                    .toList();
+        }
         return IntStream.rangeClosed(
                         Byte.toUnsignedInt(start[0]), Math.min(Byte.toUnsignedInt(end[0]), Stripe.MAX_COUNT))
                 .mapToObj(keyPrefix ->

@@ -1,11 +1,13 @@
 package io.arcstore.storage.encoding;
 
 import io.arcstore.model.EncodedDocument;
+import io.arcstore.model.ExpiryTimes;
 import io.arcstore.model.Position;
+import io.arcstore.model.row.RowKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** The keys and values in RocksDB, described in docs/formats.md. Each key is one prefix byte and a suffix. */
+/** The keys and values in RocksDB, described in docs/internals/formats.md. Each key is one prefix byte and a suffix. */
 public final class RecordCodec {
     /** The length of the key prefix and the root hash, which all documents of a root share. */
     public static final int ROOT_PREFIX_BYTES = 1 + Position.HASH_BYTES;
@@ -16,11 +18,19 @@ public final class RecordCodec {
     public static final int DICTIONARY_PREFIX = 3;
     public static final int MIGRATION_PREFIX = 4;
     public static final int TRAINING_TIME_PREFIX = 5;
+    public static final int PREPARED_IMPORT_PREFIX = 6;
+    public static final int ROW_PURGE_PREFIX = 7;
+
+    /** The first byte of the keys in the column family of rows. No document has it, so a key tells its column family. */
+    public static final int ROW_PREFIX = 0x40;
 
     static final int VERSION_BYTES = Long.BYTES;
 
-    /** The dictionary id, the version and the length of a compressed value. */
-    public static final int MAX_HEADER_BYTES = Integer.BYTES + 9 + 5;
+    /** The expiry time with its marker, then the dictionary id, the version and the length of a compressed value. */
+    public static final int MAX_HEADER_BYTES = (Integer.BYTES + 6) + (Integer.BYTES + 9 + 5);
+
+    /** Precedes an expiry time. A compressed value would start like this with the dictionary id 0, which none has. */
+    private static final int EXPIRY_MARKER = Integer.MIN_VALUE;
 
     private RecordCodec() {}
 
@@ -33,6 +43,14 @@ public final class RecordCodec {
 
     public static byte[] encodeKey(int keyPrefix, Position position) {
         return encodeKey(keyPrefix, position.bytes());
+    }
+
+    public static byte[] encodeKey(RowKey key) {
+        return encodeKey(ROW_PREFIX, key.encode());
+    }
+
+    public static boolean isRowKey(byte[] key) {
+        return key[0] == ROW_PREFIX;
     }
 
     /** Returns the smallest greater key. */
@@ -57,6 +75,9 @@ public final class RecordCodec {
             throw new IllegalArgumentException("version is " + document.version() + "; expected at least 0");
         }
         ByteBuffer value = ByteBuffer.allocate(computeValueBytes(document));
+        if (document.expiresAt() != ExpiryTimes.NEVER) {
+            writeVarint(value.putInt(EXPIRY_MARKER), document.expiresAt());
+        }
         if (document.dictionaryId() == EncodedDocument.PLAIN) {
             value.putLong(document.version());
         } else {
@@ -69,21 +90,30 @@ public final class RecordCodec {
 
     public static EncodedDocument decodeValue(Position position, byte[] value, int valueLength) {
         ByteBuffer input = ByteBuffer.wrap(value);
-        boolean isPlain = value[0] >= 0;
+        long expiresAt =
+                input.getInt(0) == EXPIRY_MARKER ? readVarint(input.position(Integer.BYTES)) : ExpiryTimes.NEVER;
+        boolean isPlain = value[input.position()] >= 0;
         int dictionaryId = isPlain ? EncodedDocument.PLAIN : input.getInt() & Integer.MAX_VALUE;
         long version = isPlain ? input.getLong() : readVarint(input);
-        int jsonBytes = isPlain ? valueLength - VERSION_BYTES : (int) readVarint(input);
+        int jsonBytes = isPlain ? valueLength - input.position() : (int) readVarint(input);
         return new EncodedDocument(
-                position, version, dictionaryId, jsonBytes, Arrays.copyOfRange(value, input.position(), valueLength));
+                position,
+                version,
+                dictionaryId,
+                jsonBytes,
+                Arrays.copyOfRange(value, input.position(), valueLength),
+                expiresAt);
     }
 
     /** Returns the usage of a value. {@code header} has its first {@link #MAX_HEADER_BYTES}, or all of it. */
     public static StoredUsage decodeUsage(Position position, byte[] header, int valueLength) {
-        int jsonBytes = header[0] >= 0
-                ? valueLength - VERSION_BYTES
-                : decodeValue(position, header, Math.min(valueLength, MAX_HEADER_BYTES))
-                        .jsonBytes();
-        return StoredUsage.ofDocument(position, jsonBytes, valueLength);
+        if (header[0] >= 0) {
+            return StoredUsage.ofDocument(position, valueLength - VERSION_BYTES, valueLength);
+        }
+        int headerLength = Math.min(valueLength, MAX_HEADER_BYTES);
+        EncodedDocument start = decodeValue(position, header, headerLength);
+        int unreadJsonBytes = start.dictionaryId() == EncodedDocument.PLAIN ? valueLength - headerLength : 0;
+        return StoredUsage.ofDocument(position, start.jsonBytes() + unreadJsonBytes, valueLength);
     }
 
     public static StoredUsage computeUsage(EncodedDocument document) {
@@ -94,7 +124,10 @@ public final class RecordCodec {
         int headerBytes = document.dictionaryId() == EncodedDocument.PLAIN
                 ? VERSION_BYTES
                 : Integer.BYTES + computeVarintBytes(document.version()) + computeVarintBytes(document.jsonBytes());
-        return headerBytes + document.payload().length;
+        int expiryBytes = document.expiresAt() == ExpiryTimes.NEVER
+                ? 0
+                : Integer.BYTES + computeVarintBytes(document.expiresAt());
+        return expiryBytes + headerBytes + document.payload().length;
     }
 
     private static int computeVarintBytes(long number) {

@@ -53,7 +53,8 @@ public final class ValueCompressor implements AutoCloseable {
                         document.version(),
                         dictionary.id(),
                         jsonBytes,
-                        Arrays.copyOf(output, length));
+                        Arrays.copyOf(output, length),
+                        document.expiresAt());
         idleContexts.addFirst(context);
         if (isClosed) {
             close();

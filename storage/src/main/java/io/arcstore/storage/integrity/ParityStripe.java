@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a {@link ParitySidecar} for up to {@link #MAX_DATA_PAGES} adjacent pages of a table: a checksum page, the parity
  * pages, and the checksum page again. Data page {@code i} belongs to parity page {@code i % MAX_PARITY_PAGES}, so a run of that
- * many pages can be restored, and the parity of a small table is a copy of it. See docs/formats.md.
+ * many pages can be restored, and the parity of a small table is a copy of it. See docs/internals/formats.md.
  */
 public record ParityStripe(long tableNumber, long tableBytes, int stripeIndex) {
     public static final int MAX_DATA_PAGES = 996;

@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Edits the manifest of a closed RocksDB, which has no call that removes one table. The record format and the edit that is
- * appended have not changed since LevelDB.
+ * appended have not changed since RocksDB 3.0.
  */
 public final class RocksManifest {
     static final String PREFIX = "MANIFEST-";
@@ -36,6 +37,7 @@ public final class RocksManifest {
     private static final int HEADER_BYTES = 7;
     private static final int CHECKSUM_MASK = 0xa282ead8;
     private static final int DELETED_FILE_TAG = 6;
+    private static final int COLUMN_FAMILY_TAG = 200;
     private static final byte FULL_RECORD = 1;
     private static final byte FIRST_FRAGMENT = 2;
     private static final byte MIDDLE_FRAGMENT = 3;
@@ -118,20 +120,26 @@ public final class RocksManifest {
                 output -> output.write((manifest.getFileName() + "\n").getBytes(UTF_8)));
     }
 
-    /** Atomically makes {@code target} a manifest of {@code version} without {@code removedTables}, which hold documents. */
-    public static void writeWithoutTables(LiveFiles version, List<TableFile> removedTables, Path target)
+    /** Atomically makes {@code target} a manifest of {@code version} without some tables, which are given by the id of their column family. */
+    public static void writeWithoutTables(LiveFiles version, Map<Integer, List<TableFile>> removedTables, Path target)
             throws IOException {
-        ByteArrayOutputStream edit = new ByteArrayOutputStream();
-        for (TableFile table : removedTables) {
-            writeVarint(edit, DELETED_FILE_TAG);
-            writeVarint(edit, table.level());
-            writeVarint(edit, table.getNumber());
+        ByteArrayOutputStream records = new ByteArrayOutputStream();
+        for (Map.Entry<Integer, List<TableFile>> family : removedTables.entrySet()) {
+            ByteArrayOutputStream edit = new ByteArrayOutputStream();
+            writeVarint(edit, COLUMN_FAMILY_TAG);
+            writeVarint(edit, family.getKey());
+            for (TableFile table : family.getValue()) {
+                writeVarint(edit, DELETED_FILE_TAG);
+                writeVarint(edit, table.level());
+                writeVarint(edit, table.getNumber());
+            }
+            writeRecord(records, version.manifestBytes() + records.size(), edit.toByteArray());
         }
         DurableFiles.replaceFile(target, output -> {
             try (InputStream input = Files.newInputStream(version.manifest())) {
                 output.write(input.readNBytes(Math.toIntExact(version.manifestBytes())));
             }
-            writeRecord(output, version.manifestBytes(), edit.toByteArray());
+            records.writeTo(output);
         });
     }
 

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The blocks of a log segment, described in docs/formats.md: two copies of the header, then stripes of data blocks that
+ * The blocks of a log segment, described in docs/internals/formats.md: two copies of the header, then stripes of data blocks that
  * each end with a parity block. A checksum covers the salt of the segment and the index of the block, so neither the old
  * content of a recycled file nor a misdirected write is valid. It is not thread-safe.
  */

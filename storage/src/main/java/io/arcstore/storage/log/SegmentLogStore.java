@@ -35,7 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.DoubleToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,7 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
     private final WorkerPool writer;
     private final WorkerPool deleter;
     private final DataDisk disk;
-    private volatile LongSupplier minSyncIntervalNanos = () -> 0;
+    private volatile DoubleToLongFunction minSyncIntervalNanos = _ -> 0;
 
     // Guarded by this. A commit task is queued whenever pendingGroup is not null.
     private @Nullable Group pendingGroup;
@@ -109,8 +109,8 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
                 new CallbackDispatcher(eventLoop, onFatalError));
     }
 
-    /** Makes the writer wait for {@code intervalNanos} from the start of one sync to that of the next. */
-    public void setMinSyncInterval(LongSupplier intervalNanos) {
+    /** Makes the writer wait for {@code intervalNanos} from the start of one sync to that of the next. Its argument is the recent rate of records per second. */
+    public void setMinSyncInterval(DoubleToLongFunction intervalNanos) {
         minSyncIntervalNanos = intervalNanos;
     }
 
@@ -283,7 +283,8 @@ public final class SegmentLogStore implements LogStore, AutoCloseable {
             // Waiting now instead of before the next sync spares the event loop from waking this thread.
             long nowNanos = System.nanoTime();
             LockSupport.parkNanos(Math.max(
-                    pacer.getDelayNanos(nowNanos), minSyncIntervalNanos.getAsLong() - (nowNanos - startNanos)));
+                    pacer.getDelayNanos(nowNanos),
+                    minSyncIntervalNanos.applyAsLong(pacer.getItemsPerSecond()) - (nowNanos - startNanos)));
         }
     }
 

@@ -30,7 +30,7 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
 
     /** Returns whether compactions must catch up before the tables grow much further. */
     boolean isDebtUrgent() {
-        return footprint.debtBytes() > 0 && getCurrentSpareBytes() < 0 && getSpareBytes() >= 0;
+        return getDebtBytes() > 0 && getCurrentSpareBytes() < 0 && getSpareBytes() >= 0;
     }
 
     DiskSpace toDiskSpace(boolean isFull) {
@@ -73,8 +73,13 @@ record DiskBudget(long totalBytes, long freeBytes, long ballastBytes, StoreFootp
     /** Returns what is spare once the debt has returned. Half of the headroom must be unused at any time. */
     private long getSpareBytes() {
         long unusedBytes = freeBytes + ballastBytes - footprint.flushBytes() - MIN_BALLAST_BYTES;
-        long settledBytes = getCurrentSpareBytes() + footprint.debtBytes();
+        long settledBytes = getCurrentSpareBytes() + getDebtBytes();
         return unusedBytes < getHeadroomBytes() / 2 ? getCurrentSpareBytes() : settledBytes;
+    }
+
+    /** The space of a backlog returns only if its compaction fits, so it may borrow no more than a part of the headroom. */
+    private long getDebtBytes() {
+        return footprint.debtBytes() + Math.min(footprint.backlogBytes(), getHeadroomBytes() / 4);
     }
 
     private long getCurrentSpareBytes() {

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.arcstore.model.Interval;
+import io.arcstore.model.StoredDocument;
 import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.storage.api.DocumentImport;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.common.DurableFiles;
+import io.arcstore.storage.encoding.RecordCodec;
+import io.arcstore.storage.integrity.TableFile;
 import io.arcstore.storage.space.BallastFile;
 import io.arcstore.storage.space.DataDisk;
 import io.arcstore.storage.space.StoreFootprint;
@@ -55,18 +59,61 @@ class FullManifestTest {
         }
     }
 
+    /** The memtable has documents between the imported ones, so their ingestion needs a flush. */
+    @Test
+    @Timeout(120)
+    void importWhoseFlushHasFailedCompletesOnceSpaceIsFree() throws Exception {
+        try (var _ = TmpfsMount.mount(directory, 32);
+                ModelledStore store = new ModelledStore(directory)) {
+            RocksDatabase database = store.getStore().getDatabase();
+            database.suspendCompactions();
+            List<StoredDocument> documents = store.createPuts(IntStream.of(0, 100)).stream()
+                    .map(StoreOperation.PutDocument::document)
+                    .toList();
+            DocumentImport documentImport = store.prepareImport(0, documents);
+            fillAllButPages(0);
+            store.writeChanges(store.createPuts(IntStream.range(1, 40)));
+
+            documentImport.commit();
+            while (database.rocks().getAggregatedLongProperty("rocksdb.background-errors") == 0) {
+                Thread.sleep(10);
+            }
+            Files.delete(directory.resolve("filler"));
+            store.writeChanges(List.of());
+
+            byte[] lastKey = RecordCodec.encodeKey(0, documents.getLast().position());
+            assertThat(database.rocks().get(database.documents(), lastKey))
+                    .as("the last imported document")
+                    .isNotNull();
+        }
+    }
+
     @Test
     @Timeout(120)
     @ExpectedFailure("the free bytes after the deletes")
     void deletesFreeSpaceAfterAnotherProgramHasTakenTheBallast() throws Exception {
+        // The background work of the store can free some space by chance, so one success proves nothing.
+        for (int repetition = 0; repetition < 4; repetition++) {
+            assertDeletesFreeSpace();
+        }
+    }
+
+    private void assertDeletesFreeSpace() throws Exception {
         try (var _ = TmpfsMount.mount(directory, 32);
                 ModelledStore store = new ModelledStore(directory)) {
             store.writeLastLevelTable(4000);
             Path filler = directory.resolve("filler");
             fillAllButPages(0);
-            DurableFiles.deleteDirectory(directory.resolve("links"));
-            assertThatIOException()
-                    .isThrownBy(() -> Files.write(filler, new byte[32 << 20], StandardOpenOption.APPEND));
+            // An obsolete table keeps its link, since the store may not have deleted it yet.
+            for (TableFile table : store.listTables(false)) {
+                Files.delete(directory.resolve("links/" + Files.getAttribute(table.path(), "unix:ino")));
+            }
+            Path ballast = directory.resolve(BallastFile.NAME);
+            do {
+                Files.deleteIfExists(ballast);
+                assertThatIOException()
+                        .isThrownBy(() -> Files.write(filler, new byte[32 << 20], StandardOpenOption.APPEND));
+            } while (ballast.toFile().length() > 0 || directory.toFile().getUsableSpace() > 0);
 
             store.writeChanges(List.of(new StoreOperation.DeleteInterval(
                     0, 0, new Interval(ModelledStore.encodeChild(0, 1), ModelledStore.encodeChild(0, 3999)))));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.arcstore.storage.TestFiles;
 import io.arcstore.storage.common.CorruptDataException;
 import io.arcstore.storage.integrity.FileCopies;
+import io.arcstore.storage.integrity.TableFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,33 @@ class ManifestDamageTest {
         TestFiles.flipBit(imageManifest, copiedBytes + 20, 0);
 
         assertImageHasChildren(1);
+    }
+
+    @Test
+    void copyNamesNoDeletedTableAfterACompactionThatFinishesDuringTheShutdown() throws Exception {
+        store.writeChanges(store.createPuts(IntStream.range(0, 200)));
+        store.flushStore();
+        RocksDatabase database = store.getStore().getDatabase();
+        List<Path> inputs =
+                store.listTables(false).stream().map(TableFile::path).toList();
+
+        // The process is killed before any other thread updates the copy.
+        synchronized (database.getCopies()) {
+            var _ = PausedCompaction.runWhilePaused(
+                    store,
+                    () -> {
+                        database.rocks().compactRange(database.documents());
+                        return true;
+                    },
+                    database::cancelBackgroundWork);
+            database.getHandles().stopBackgroundWork();
+            assertThat(store.listTables(false)).extracting(TableFile::path).doesNotContainAnyElementsOf(inputs);
+            Files.delete(createCrashImage());
+        }
+
+        assertImageHasChildren(200);
+        store.close();
+        assertThat(inputs).noneMatch(Files::exists);
     }
 
     private void flushChild(int child) {

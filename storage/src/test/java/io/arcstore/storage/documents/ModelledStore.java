@@ -105,6 +105,10 @@ public final class ModelledStore extends StoreContract<RocksDocumentStore> imple
         return store;
     }
 
+    DataDisk getDisk() {
+        return disk;
+    }
+
     /** Returns a put of incompressible bytes with a new version. */
     public PutDocument createPut(int keyPrefix, Position position, int byteCount) {
         byte[] json = new byte[byteCount];
@@ -183,10 +187,15 @@ public final class ModelledStore extends StoreContract<RocksDocumentStore> imple
 
     /** Bypasses the model. */
     void commitImport(int keyPrefix, List<StoredDocument> documents) {
+        prepareImport(keyPrefix, documents).commit();
+        writeChanges(List.of());
+    }
+
+    /** Returns a complete import that is not committed. */
+    DocumentImport prepareImport(int keyPrefix, List<StoredDocument> documents) {
         DocumentImport documentImport = store.startImport(keyPrefix, keyPrefix);
         awaitCallback(callback -> documentImport.append(documents, true, callback));
-        documentImport.commit();
-        writeChanges(List.of());
+        return documentImport;
     }
 
     public void flushStore() {

@@ -23,6 +23,7 @@ import io.arcstore.storage.encoding.StoredUsage;
 import io.arcstore.storage.space.DataDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,6 +125,53 @@ class RocksDocumentStoreTest extends DocumentStoreContract {
         }
         reopenStore();
         assertThat(awaitExactUsage(ARC_ID).documentCount()).isEqualTo(101);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void preparedImportIsDroppedIfARollbackHasDeletedItsFile(boolean isEmpty) throws IOException {
+        Path file = prepareImportAndCrash(
+                isEmpty ? List.of() : List.of(createPut(1, 1, 5001).document()));
+        Files.delete(file);
+
+        reopenStore();
+
+        assertThat(loadMetadata()).containsExactly("02=");
+        assertThat(scanVersions(store, 0, Interval.ALL, false)).isEmpty();
+        assertThat(PreparedImport.loadAll(openStore.getDatabase())).isEmpty();
+    }
+
+    @Test
+    void preparedImportWhoseFileIsTruncatedIsMarkedAsDamaged() throws IOException {
+        Path file = prepareImportAndCrash(List.of(createPut(1, 1, 5001).document()));
+        Files.write(file, new byte[0]);
+
+        reopenStore();
+
+        assertThat(loadMetadata()).containsExactly("01=02");
+        Interval damaged = readResult(store, view -> view.findDamagedInterval(0, Interval.ALL));
+        assertThat(damaged).isEqualTo(Interval.ofDocument(encodeChild(1, 1)));
+    }
+
+    @Test
+    void importFileIsDeletedOnceItsCommitIsDurable() {
+        DocumentImport imported = startReplacement(List.of(createPut(1, 1, 5001).document()));
+        writeBatch(createPreparation(imported));
+        awaitCallback(store::flush);
+        imported.commit();
+        writeBatch(List.of());
+        assertThat(TestFiles.listFiles(directory, ".import")).hasSize(1);
+
+        awaitCallback(store::flush);
+
+        assertThat(TestFiles.listFiles(directory, ".import")).isEmpty();
+    }
+
+    private Path prepareImportAndCrash(List<StoredDocument> documents) {
+        writeBatch(createPreparation(startReplacement(documents)));
+        awaitCallback(store::flush);
+        closeStore();
+        return TestFiles.listFiles(directory, ".import").getFirst();
     }
 
     @Test

@@ -56,7 +56,7 @@ class BallastReleaseLimiterTest {
         long ballastBytes = initialBytes;
         for (int millis = 0; millis <= 1000; millis += 5) {
             long writtenBytes = isWrittenByStore ? initialBytes - ballastBytes : 0;
-            var footprint = new StoreFootprint(DISK_BYTES / 2, 1, 0, TEMPORARY_BYTES, 0, writtenBytes, true);
+            var footprint = new StoreFootprint(DISK_BYTES / 2, 1, 0, TEMPORARY_BYTES, 0, 0, writtenBytes, true);
             ballastBytes = limiter.chooseBallastBytes(
                     new DiskBudget(DISK_BYTES, 0, ballastBytes, footprint), TimeUnit.MILLISECONDS.toNanos(millis));
         }

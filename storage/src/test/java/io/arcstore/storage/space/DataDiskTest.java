@@ -67,7 +67,7 @@ class DataDiskTest {
     /** A larger ballast can exhaust a quota that the free space does not show. */
     @Test
     void ballastDoesNotGrowWithTheTablesWhileFreeSpaceIsAmple() {
-        StoreFootprint footprint = new StoreFootprint(427 << 20, 1, 0, 2L << 30, 0, 0, false);
+        StoreFootprint footprint = new StoreFootprint(427 << 20, 1, 0, 2L << 30, 0, 0, 0, false);
         DiskBudget budget = new DiskBudget(40L << 30, 39L << 30, DiskBudget.MIN_BALLAST_BYTES, footprint);
 
         assertThat(budget.getTargetBallastBytes(0)).isEqualTo(DiskBudget.MIN_BALLAST_BYTES);
@@ -80,7 +80,7 @@ class DataDiskTest {
         BallastFile ballast = new BallastFile(directory.resolve(BallastFile.NAME));
         try (DataDisk disk = DataDisk.open(directory)) {
             disk.setCompactionState(0, true);
-            disk.setStorePoller(() -> new StoreFootprint(20 << 20, 1, 0, 20 << 20, 0, 0, false));
+            disk.setStorePoller(() -> new StoreFootprint(20 << 20, 1, 0, 20 << 20, 0, 0, 0, false));
             assertThat(ballast.getByteCount())
                     .as("the ballast before a compaction fails at a quota")
                     .isGreaterThanOrEqualTo(DiskBudget.MIN_BALLAST_BYTES + (20 << 20));

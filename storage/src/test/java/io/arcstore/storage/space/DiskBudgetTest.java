@@ -34,8 +34,29 @@ class DiskBudgetTest {
         assertThat(createBudget(GIB / 4, 6 * GIB).lacksSpace(false)).isTrue();
     }
 
+    @Test
+    void backlogDelaysTheWriterWhileItsCompactionFits() {
+        DiskBudget budget = createBudgetWithBacklog(7 * GIB - GIB / 8);
+
+        assertThat(budget.lacksSpace(false)).isFalse();
+        assertThat(budget.isDebtUrgent()).isTrue();
+    }
+
+    @Test
+    void diskIsFullBeforeTheCompactionOfItsBacklogCannotFit() {
+        assertThat(createBudgetWithBacklog(6 * GIB + GIB / 2).lacksSpace(false)).isTrue();
+        assertThat(createBudgetWithBacklog(6 * GIB).toDiskSpace(false).isCritical())
+                .isTrue();
+    }
+
+    /** The compaction needs 6 GiB, of which 4 are for the backlog. The headroom is 1 GiB. */
+    private static DiskBudget createBudgetWithBacklog(long freeBytes) {
+        return new DiskBudget(24 * GIB, freeBytes, 0, new StoreFootprint(9 * GIB, 2, 0, 6 * GIB, 0, 4 * GIB, 0, true));
+    }
+
     /** The reserve is 3 GiB: 1 of headroom and 2 of temporary space. */
     private static DiskBudget createBudget(long freeBytes, long debtBytes) {
-        return new DiskBudget(24 * GIB, freeBytes, 0, new StoreFootprint(9 * GIB, 2, 0, 2 * GIB, debtBytes, 0, true));
+        return new DiskBudget(
+                24 * GIB, freeBytes, 0, new StoreFootprint(9 * GIB, 2, 0, 2 * GIB, debtBytes, 0, 0, true));
     }
 }

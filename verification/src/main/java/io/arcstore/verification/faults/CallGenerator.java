@@ -78,7 +78,7 @@ final class CallGenerator {
         };
     }
 
-    private Mutation drawMutation() {
+    Mutation drawMutation() {
         return switch (random.nextInt(12)) {
             case 0, 1 -> Mutation.patch(drawCoordinate(), root.createPatch());
             case 2 -> Mutation.delete(drawCoordinate());

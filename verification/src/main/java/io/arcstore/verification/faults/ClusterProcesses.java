@@ -28,6 +28,9 @@ final class ClusterProcesses implements AutoCloseable {
     /** A removed node exits, or refuses to start, with this text. */
     private static final String REMOVAL_MESSAGE = " was removed from ";
 
+    private static final String JAVA_OPTIONS_VARIABLE = "ARCSTORE_JAVA_OPTIONS";
+    private static final String INHERITED_JAVA_OPTIONS = System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, "");
+
     private final Path launcher;
     private final Path directory;
     private final Capabilities capabilities;
@@ -38,6 +41,7 @@ final class ClusterProcesses implements AutoCloseable {
     private volatile Optional<ProcessHandle> gateway = Optional.empty();
     private volatile Consumer<String> startListener = _ -> {};
     private volatile Function<String, Path> launcherSelector;
+    private volatile String javaOptions = INHERITED_JAVA_OPTIONS;
 
     ClusterProcesses(Path launcher, Path directory, Capabilities capabilities, Findings findings) {
         this.launcher = launcher;
@@ -46,6 +50,11 @@ final class ClusterProcesses implements AutoCloseable {
         this.capabilities = capabilities;
         this.findings = findings;
         Runtime.getRuntime().addShutdownHook(shutdownHook);
+    }
+
+    /** Makes the nodes that start later move their clients between I/O threads at any load. An inherited thread count takes precedence. */
+    void cycleIoThreadCounts() {
+        javaOptions = "-Darcstore.test.io-thread-counts=2,1,3,0 " + INHERITED_JAVA_OPTIONS;
     }
 
     /** Starts the cluster by a command that begins with {@code prefix}. */
@@ -88,7 +97,7 @@ final class ClusterProcesses implements AutoCloseable {
 
     private CommandResult runLauncher(Path selectedLauncher, List<String> prefix, String... arguments) {
         List<String> command = new ArrayList<>(prefix);
-        command.add(selectedLauncher.toString());
+        command.addAll(List.of("env", JAVA_OPTIONS_VARIABLE + "=" + javaOptions, selectedLauncher.toString()));
         command.addAll(List.of(arguments));
         command.addAll(List.of("--directory", directory.toString()));
         return CommandResult.runCommand(command);
@@ -227,6 +236,10 @@ final class ClusterProcesses implements AutoCloseable {
 
     URI getGateway() {
         return URI.create(loadClusterFile().gateway());
+    }
+
+    Path getDirectory() {
+        return directory;
     }
 
     Path getDataDirectory(String nodeId) {

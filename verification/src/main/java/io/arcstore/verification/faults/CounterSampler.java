@@ -18,12 +18,17 @@ final class CounterSampler implements AutoCloseable {
             "leaderless_reads",
             "partition_validations",
             "cross_arc_reads",
+            "transaction_commits",
+            "transaction_restarts",
+            "resolved_intents",
+            "chained_intents",
             "slow_rounds",
             "forwarded_steps",
             "late_leaders_replaced",
             "leaderships_gained",
             "dictionaries_added",
             "snapshots_installed",
+            "migrated_bytes_reused",
             "damage_detections");
 
     private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();

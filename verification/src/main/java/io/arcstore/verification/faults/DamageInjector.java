@@ -7,7 +7,10 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -37,6 +40,8 @@ final class DamageInjector {
     private final Set<Path> initialQuarantines;
     private int flipCount;
 
+    private record Marker(String coordinate, String text) {}
+
     DamageInjector(
             ClusterProcesses processes,
             ClusterObserver observer,
@@ -54,7 +59,7 @@ final class DamageInjector {
 
     /** Injects {@code fault}, and leaves the nodes that it stopped for the caller to start. */
     void injectDamage(Fault fault) {
-        List<String> ownerIds = new ArrayList<>(listOwnerIds());
+        List<String> ownerIds = new ArrayList<>(listOwnerIds(root.getCoordinate()));
         Collections.shuffle(ownerIds, random);
         switch (fault) {
             case DAMAGE_RUNNING_NODES, DAMAGE_STOPPED_NODES ->
@@ -88,8 +93,8 @@ final class DamageInjector {
     }
 
     private void damageRandomOffsets(Fault fault, List<String> nodeIds) {
-        flushTables(nodeIds, storeMarker("flushed", TABLE_TEXT_LENGTH));
-        String marker = storeMarker("logged", LOG_TEXT_LENGTH);
+        flushTables(nodeIds, List.of(storeMarker("flushed", TABLE_TEXT_LENGTH)));
+        Marker marker = storeMarker("logged", LOG_TEXT_LENGTH);
         findings.recordFault(fault, nodeIds);
         if (fault == Fault.DAMAGE_STOPPED_NODES) {
             processes.killNodes(nodeIds);
@@ -105,71 +110,101 @@ final class DamageInjector {
             }
             // Segments are preallocated and reused, so only the bytes before a recent write are known to be in use.
             StoreFiles.LOG_SEGMENTS
-                    .findText(dataDirectory, marker)
+                    .findText(dataDirectory, marker.text())
                     .forEach(end -> flipBitBefore(StoreFiles.LOG_SEGMENTS, end));
         }
     }
 
     private void damageAllTables(List<String> ownerIds) {
-        List<String> markers = ownerIds.stream()
+        List<Marker> markers = ownerIds.stream()
                 .map(ownerId -> storeMarker(ownerId, TABLE_TEXT_LENGTH))
                 .toList();
-        flushTables(ownerIds, markers.getLast());
-        killSomeNodes(ownerIds);
-        findings.recordFault(Fault.DAMAGE_ALL_TABLES, ownerIds);
-        damageMarkers(StoreFiles.TABLES, ownerIds, markers);
+        flushTables(ownerIds, markers);
+        for (Marker marker : markers) {
+            if (listHolderIds(StoreFiles.TABLES, marker).isEmpty()) {
+                flushTables(listOwnerIds(marker.coordinate()), List.of(marker));
+            }
+        }
+        Map<Marker, String> targetIds = chooseTargets(StoreFiles.TABLES, markers);
+        List<String> nodeIds = targetIds.values().stream().distinct().toList();
+        killSomeNodes(nodeIds);
+        findings.recordFault(Fault.DAMAGE_ALL_TABLES, nodeIds);
+        damageMarkers(StoreFiles.TABLES, targetIds);
     }
 
     /** Every owner is killed, before or after its damage, so that each must replay its damaged log. */
     private void damageAllLogs(List<String> ownerIds) {
-        List<String> markers = ownerIds.stream()
+        List<Marker> markers = ownerIds.stream()
                 .map(ownerId -> storeMarker(ownerId, LOG_TEXT_LENGTH))
                 .toList();
-        killSomeNodes(ownerIds);
-        findings.recordFault(Fault.DAMAGE_ALL_LOGS, ownerIds);
-        damageMarkers(StoreFiles.LOG_SEGMENTS, ownerIds, markers);
-        processes.killNodes(ownerIds);
+        Map<Marker, String> targetIds = chooseTargets(StoreFiles.LOG_SEGMENTS, markers);
+        List<String> nodeIds = Stream.concat(ownerIds.stream(), targetIds.values().stream())
+                .distinct()
+                .toList();
+        killSomeNodes(nodeIds);
+        findings.recordFault(Fault.DAMAGE_ALL_LOGS, nodeIds);
+        damageMarkers(StoreFiles.LOG_SEGMENTS, targetIds);
+        processes.killNodes(nodeIds);
     }
 
-    /** Restarts the nodes, which makes them take a checkpoint, and waits until their tables hold {@code marker}. */
-    private void flushTables(List<String> nodeIds, String marker) {
+    /** Chooses an owner of each marker that has it in {@code files}, if possible a different one. A split can have changed the owners. */
+    private Map<Marker, String> chooseTargets(StoreFiles files, List<Marker> markers) {
+        Map<Marker, String> targetIds = new LinkedHashMap<>();
+        for (Marker marker : markers) {
+            listHolderIds(files, marker).stream()
+                    .min(Comparator.comparing(targetIds::containsValue))
+                    .ifPresent(nodeId -> targetIds.put(marker, nodeId));
+        }
+        return targetIds;
+    }
+
+    private List<String> listHolderIds(StoreFiles files, Marker marker) {
+        List<String> ownerIds = new ArrayList<>(listOwnerIds(marker.coordinate()));
+        Collections.shuffle(ownerIds, random);
+        ownerIds.removeIf(nodeId -> files.findText(processes.getDataDirectory(nodeId), marker.text())
+                .isEmpty());
+        return ownerIds;
+    }
+
+    /** Restarts the nodes, which makes them take a checkpoint, and waits until their tables hold those {@code markers} that they own. */
+    private void flushTables(List<String> nodeIds, List<Marker> markers) {
         processes.killNodes(nodeIds);
         processes.startNodes(nodeIds);
         observer.waitUntilRecovered();
-        Waits.waitUntilEmpty(
-                "a table with " + root.getCoordinate(),
-                () -> listOwnerIds().stream()
-                        .filter(nodeIds::contains)
-                        .filter(nodeId -> StoreFiles.TABLES
-                                .findText(processes.getDataDirectory(nodeId), marker)
-                                .isEmpty())
-                        .toList());
+        // The markers can exceed the size of an arc, so the root may have been split, and each may have other owners.
+        for (Marker marker : markers) {
+            Waits.waitUntilEmpty(
+                    "a table with " + marker.coordinate(),
+                    () -> listOwnerIds(marker.coordinate()).stream()
+                            .filter(nodeIds::contains)
+                            .filter(nodeId -> StoreFiles.TABLES
+                                    .findText(processes.getDataDirectory(nodeId), marker.text())
+                                    .isEmpty())
+                            .toList());
+        }
     }
 
     private void killSomeNodes(List<String> nodeIds) {
         processes.killNodes(nodeIds.subList(0, random.nextInt(nodeIds.size() + 1)));
     }
 
-    private List<String> listOwnerIds() {
-        return DirectCaller.findArc(observer.confirmTopology(), root.getCoordinate())
-                .owners();
+    private List<String> listOwnerIds(String coordinate) {
+        return DirectCaller.findArc(observer.confirmTopology(), coordinate).owners();
     }
 
-    /** Stores random text in the child {@code segment} of the root, and returns it. */
-    private String storeMarker(String segment, int textLength) {
+    /** Stores random text in the child {@code segment} of the root. */
+    private Marker storeMarker(String segment, int textLength) {
         String text = Padding.drawText(random, textLength);
-        client.writeUntilApplied(
-                root, () -> List.of(Mutation.put(root.getCoordinate() + "/" + segment, "\"" + text + "\"")));
-        return text;
+        String coordinate = root.getCoordinate() + "/" + segment;
+        client.writeUntilApplied(root, () -> List.of(Mutation.put(coordinate, "\"" + text + "\"")));
+        return new Marker(coordinate, text);
     }
 
-    private void damageMarkers(StoreFiles files, List<String> nodeIds, List<String> markers) {
+    private void damageMarkers(StoreFiles files, Map<Marker, String> targetIds) {
         findings.logEvent("running during the damage: "
-                + nodeIds.stream().filter(processes::isNodeRunning).toList());
-        for (int index = 0; index < nodeIds.size(); index++) {
-            files.findText(processes.getDataDirectory(nodeIds.get(index)), markers.get(index))
-                    .forEach(location -> flipBit(files, location));
-        }
+                + targetIds.values().stream().filter(processes::isNodeRunning).toList());
+        targetIds.forEach((marker, nodeId) -> files.findText(processes.getDataDirectory(nodeId), marker.text())
+                .forEach(location -> flipBit(files, location)));
     }
 
     private void flipBitBefore(StoreFiles files, Location end) {

@@ -75,7 +75,7 @@ final class DiskFaults {
     /** Excludes the files that RocksDB writes only for diagnosis. */
     private static boolean holdsData(Path path) {
         File file = path.toFile();
-        return file.isFile() && file.length() > 0 && !file.getName().matches("(LOG|OPTIONS).*");
+        return file.isFile() && file.length() > 0 && !file.getName().matches("(LOG|OPTIONS|.*\\.jsonl).*");
     }
 
     private static Path getCopyDirectory(Path dataDirectory) {

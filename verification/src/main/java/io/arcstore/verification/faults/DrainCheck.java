@@ -58,6 +58,10 @@ record DrainCheck(
         injector.removeAllFaults();
         observer.waitUntilRecovered();
         fencedDocuments.forEach(this::checkFence);
+        if (workload.getLedger().hasTransfers()) {
+            workload.getLedger().checkAllRoots(workload.getClient().client());
+            new BackupCheck(processes, workload, findings).checkBackup(/* isDrained= */ fault != Fault.DRAIN_NODE);
+        }
         if (fault != Fault.DRAIN_WITH_BACKLOG || !tryResumeWithBacklog()) {
             Waits.waitUntilEmpty("a successful resume", () -> {
                 CommandResult result = runResume();

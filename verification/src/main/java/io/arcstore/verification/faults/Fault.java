@@ -20,6 +20,8 @@ enum Fault {
     DROP_CLIENT_REPLIES(Category.NETWORK),
     /** One node loses 5% of the packets on all of its connections. */
     PACKET_LOSS(Category.NETWORK),
+    /** All nodes reboot, one perhaps on an old disk, and an owner of the controller stays down. */
+    POWER_CUT(Category.POWER),
     EMPTY_DISK(Category.DISK),
     OLD_DISK(Category.DISK),
     CORRUPT_FILE(Category.DISK),
@@ -34,6 +36,8 @@ enum Fault {
     /** Another program takes the last free byte of some disks. */
     DISK_FILLED_EXTERNALLY(Category.SPACE),
     MAXIMUM_REQUESTS(Category.LOAD),
+    /** Backups run during transient faults, and one after them. */
+    BACKUP(Category.BACKUP),
     ADD_NODE(Category.MEMBERSHIP),
     REMOVE_NODE(Category.MEMBERSHIP),
     REPLACE_NODE(Category.MEMBERSHIP),
@@ -49,10 +53,12 @@ enum Fault {
     enum Category {
         PROCESS,
         NETWORK,
+        POWER,
         DISK,
         DAMAGE,
         SPACE,
         LOAD,
+        BACKUP,
         MEMBERSHIP,
         DRAIN
     }
@@ -73,11 +79,6 @@ enum Fault {
 
     boolean needsMount() {
         return category == Category.SPACE;
-    }
-
-    /** Returns whether its round can end in {@code cluster recover}, which is refused during an upgrade. */
-    boolean needsFinalizedUpgrade() {
-        return this == REPLACE_DEAD_NODE;
     }
 
     /** Returns whether the fault leaves all disks and the topology intact, so that any number of them can overlap. */

@@ -50,13 +50,27 @@ public final class FaultHarness implements Callable<Integer> {
     @Option(names = "--gateway", description = "Send a tenth of the calls through the HTTP gateway.")
     private boolean usesGateway;
 
+    @Option(names = "--archive", description = "Also write an archive, and check random moments of it.")
+    private boolean writesArchive;
+
+    @Option(names = "--restore", description = "Like --archive, and also restore random moments.")
+    private boolean restoresArchive;
+
+    @Option(
+            names = "--node-http",
+            description = "Send half of the calls over HTTP: most to random nodes, and a fifth to the gateway.")
+    private boolean usesNodeHttp;
+
     @Option(names = "--catalogs", description = "Also store documents that make the cluster train dictionaries.")
     private boolean writesCatalogs;
+
+    @Option(names = "--expiry", description = "Also store documents with expiry times.")
+    private boolean usesExpiry;
 
     @Option(
             names = "--previous-launcher",
             description = "Start on the release of this launcher, switch a node's release at each of its starts,"
-                    + " and finalize the upgrade at the end.")
+                    + " then finalize the upgrade and inject the faults again.")
     private @Nullable Path previousLauncher;
 
     @Option(
@@ -84,6 +98,7 @@ public final class FaultHarness implements Callable<Integer> {
         System.exit(new CommandLine(new FaultHarness(findings))
                 .addSubcommand(new OverloadCommand(findings))
                 .addSubcommand(new ObserveCommand(findings))
+                .addSubcommand(new MassExpiryCommand(findings))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .execute(arguments));
     }
@@ -91,13 +106,19 @@ public final class FaultHarness implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         Capabilities available = Capabilities.readSystemProperties();
-        List<Fault> enabledFaults = faults.stream()
-                .filter(available::allowsFault)
-                .filter(fault -> previousLauncher == null || !fault.needsFinalizedUpgrade())
-                .toList();
+        List<Fault> enabledFaults =
+                faults.stream().filter(available::allowsFault).toList();
+
         if (enabledFaults.isEmpty() || callsPerSecond <= 0 || clientCount <= 0) {
             System.err.println("expected a positive --rate and --clients, and --faults that can run; got "
                     + callsPerSecond + ", " + clientCount + " and " + enabledFaults);
+            return CommandLine.ExitCode.USAGE;
+        }
+
+        writesArchive |= restoresArchive;
+
+        if (usesNodeHttp && previousLauncher != null) {
+            System.err.println("--node-http cannot be combined with --previous-launcher, whose nodes have no HTTP API");
             return CommandLine.ExitCode.USAGE;
         }
 
@@ -106,22 +127,49 @@ public final class FaultHarness implements Callable<Integer> {
                 new Capabilities(available.hasFirewall(), enabledFaults.stream().anyMatch(Fault::needsMount));
         try (ClusterProcesses processes = cluster.createProcesses(used, findings)) {
             Path initialLauncher = previousLauncher == null ? processes.getLauncher() : previousLauncher.toRealPath();
+            // The load of the harness is too low to start an I/O thread.
+            processes.cycleIoThreadCounts();
             processes.startCluster(initialLauncher, List.of(), nodeCount, cluster.getBasePort());
             runFaults(processes, enabledFaults, initialLauncher);
         } catch (NoProgressException failure) {
             findings.addViolation(Promise.PROGRESS, String.valueOf(failure.getMessage()));
         }
-        return findings.printReport(EnumSet.complementOf(EnumSet.of(Promise.OVERLOAD)));
+        EnumSet<Promise> promises = EnumSet.complementOf(EnumSet.of(Promise.OVERLOAD));
+        if (!writesArchive) {
+            promises.remove(Promise.ARCHIVE);
+        }
+        if (!restoresArchive) {
+            promises.remove(Promise.RESTORE);
+        }
+        return findings.printReport(promises);
     }
 
-    private void runFaults(ClusterProcesses processes, List<Fault> enabledFaults, Path initialLauncher) {
+    private void runFaults(ClusterProcesses processes, List<Fault> enabledFaults, Path initialLauncher)
+            throws IOException {
+        boolean fillsDisks = enabledFaults.stream().anyMatch(Fault::needsMount);
         ClientOptions options = processes.getClientOptions();
-        WorkloadOptions workloadOptions =
-                new WorkloadOptions(options, clientCount, usesGateway ? processes.getGateway() : null, writesCatalogs);
+        WorkloadOptions workloadOptions = new WorkloadOptions(
+                options,
+                clientCount,
+                usesGateway || usesNodeHttp ? processes.getGateway() : null,
+                usesNodeHttp,
+                previousLauncher != null,
+                writesCatalogs);
         try (ArcstoreClient client = ArcstoreClient.connect(options);
                 CounterSampler sampler = new CounterSampler(client, findings);
                 Workload workload = new Workload(
-                        workloadOptions, seed, callsPerSecond, true, cluster.getOutputDirectory(), findings)) {
+                        workloadOptions, seed, callsPerSecond, true, cluster.getOutputDirectory(), findings);
+                IndexAudit indexes = new IndexAudit(client, workload, findings);
+                ExpiryLoad expiries = new ExpiryLoad(workload, seed, findings);
+                FeedMirror mirror = new FeedMirror(client, workload, fillsDisks, findings);
+                RestoreCheck restores = new RestoreCheck(processes, client, workload, findings);
+                ArchiveCheck archive = new ArchiveCheck(
+                        client,
+                        workload,
+                        cluster.getOutputDirectory().resolve("archive"),
+                        fillsDisks,
+                        restoresArchive ? restores : null,
+                        findings)) {
             sampler.startSampling();
             ClusterObserver observer = new ClusterObserver(client, findings);
             try {
@@ -133,13 +181,20 @@ public final class FaultHarness implements Callable<Integer> {
                 if (releases != null) {
                     releases.beginUpgrade();
                 }
-                // Before format version 6, the requests of an abandoned read can continue during a locality check.
-                boolean checksLocality = releases == null;
-                new FaultSchedule(processes, observer, workload, enabledFaults, seed, findings)
-                        .runRounds(
-                                durationSeconds == null ? null : Duration.ofSeconds(durationSeconds), checksLocality);
+
+                indexes.startBuilds(observer.confirmTopology());
+                startConsumers(mirror, archive, expiries, observer.confirmTopology());
+
+                FaultSchedule schedule =
+                        new FaultSchedule(processes, observer, workload, enabledFaults, seed, findings);
+                Duration duration = durationSeconds == null ? null : Duration.ofSeconds(durationSeconds);
+                schedule.runRounds(duration);
                 if (releases != null) {
                     releases.finalizeUpgrade();
+                    indexes.startBuilds(observer.confirmTopology());
+                    startConsumers(mirror, archive, expiries, observer.confirmTopology());
+
+                    schedule.runRounds(duration);
                 }
                 processes.checkScrub();
                 Topology topology = observer.confirmTopology();
@@ -149,8 +204,25 @@ public final class FaultHarness implements Callable<Integer> {
                 findings.addViolation(Promise.PROGRESS, String.valueOf(failure.getMessage()));
                 observer.saveStatus(cluster.getOutputDirectory().resolve("status.txt"));
             }
+            restores.stopRestores();
             processes.checkForCrashes();
+            expiries.stopAndCheck();
+            indexes.stopLoad();
             workload.stopAndCheck();
+            mirror.stopAndCheck(workload.listAuditedRoots());
+            indexes.checkIndexes(workload.listAuditedRoots());
+            archive.stopAndCheck(mirror.findAllChanges());
+        }
+    }
+
+    private void startConsumers(FeedMirror mirror, ArchiveCheck archive, ExpiryLoad expiries, Topology topology)
+            throws IOException {
+        mirror.startMirror(topology);
+        if (usesExpiry) {
+            expiries.startLoad(topology);
+        }
+        if (writesArchive) {
+            archive.startArchive(topology);
         }
     }
 }

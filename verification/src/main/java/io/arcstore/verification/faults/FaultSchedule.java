@@ -51,7 +51,7 @@ final class FaultSchedule {
     }
 
     /** Runs permutations of the faults until {@code duration} has passed or, if it is null, runs one permutation. */
-    void runRounds(@Nullable Duration duration, boolean checksLocality) {
+    void runRounds(@Nullable Duration duration) {
         long startNanos = System.nanoTime();
         List<Fault> permutation = new ArrayList<>(faults);
         for (int round = 0;
@@ -69,9 +69,8 @@ final class FaultSchedule {
             observer.waitUntilRecovered();
             workload.waitUntilWritable();
             membership.destroyRemovedNodes(observer.getMemberIds());
-            if (checksLocality) {
-                new LocalityCheck(observer, workload, findings).checkLocality(random);
-            }
+
+            new LocalityCheck(observer, workload, findings).checkLocality(random);
         }
     }
 
@@ -89,9 +88,15 @@ final class FaultSchedule {
                 injector.injectFault(fault);
                 removeFaults(true);
             }
+            case POWER -> {
+                new PowerCutCheck(processes, observer, injector, workload, findings).cutPower(nodeIds, random);
+                waitRandomDuration();
+                removeFaults(false);
+            }
             case DAMAGE -> runDamageRound(fault);
             case SPACE -> runFullDiskRound(fault);
             case LOAD -> runMaximumLoadRound();
+            case BACKUP -> runBackupRound();
             case MEMBERSHIP -> runMembershipRound(fault);
             case DRAIN -> drainCheck.runDrain(fault, nodeIds.get(random.nextInt(nodeIds.size())));
         }
@@ -138,6 +143,18 @@ final class FaultSchedule {
             removeFaults(false);
             Waits.sleep(MAXIMUM_LOAD_DURATION);
         });
+    }
+
+    private void runBackupRound() {
+        findings.recordFault(Fault.BACKUP, List.of());
+        BackupCheck check = new BackupCheck(processes, workload, findings);
+        check.checkBackupsDuring(() -> {
+            waitRandomDuration();
+            injectTransientFaults(1);
+            removeFaults(false);
+            observer.waitUntilRecovered();
+        });
+        check.checkBackup(/* isDrained= */ false);
     }
 
     private void runMembershipRound(Fault fault) {

@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
@@ -19,6 +20,7 @@ final class Findings {
     private final Map<String, LongAdder> counters = new ConcurrentSkipListMap<>();
     private final Map<Promise, Long> evidenceCounts = new ConcurrentHashMap<>();
     private final Map<Promise, Long> violationCounts = new ConcurrentHashMap<>();
+    private final List<String> loggedViolations = new CopyOnWriteArrayList<>();
 
     /** A promise without evidence has not passed. */
     enum Verdict {
@@ -56,7 +58,7 @@ final class Findings {
     /** Returns the outcomes of the routed calls so far. */
     String formatProgress() {
         return counters.entrySet().stream()
-                .filter(counter -> counter.getKey().matches("(reads|writes) .*"))
+                .filter(counter -> counter.getKey().matches("(reads|writes|transactions) .*"))
                 .toList()
                 .toString();
     }
@@ -67,8 +69,15 @@ final class Findings {
 
     void addViolation(Promise promise, String description) {
         if (violationCounts.merge(promise, 1L, Long::sum) <= MAX_LOGGED_VIOLATIONS) {
-            logEvent("VIOLATION of " + promise.getLabel() + ": " + description);
+            String violation = "VIOLATION of " + promise.getLabel() + ": " + description;
+            loggedViolations.add(violation);
+            logEvent(violation);
         }
+    }
+
+    /** Returns the first violations of each promise, in the order of the event log. */
+    List<String> listViolations() {
+        return List.copyOf(loggedViolations);
     }
 
     /** Counts one partition of evidence if {@code isKept}, and otherwise one violation. */

@@ -2,9 +2,11 @@ package io.arcstore.verification.faults;
 
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.json.FieldPredicate;
 import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.ObservedDocument;
+import io.arcstore.verification.history.Operation;
 import io.arcstore.verification.history.SubringQuery;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -12,16 +14,22 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Sends calls through the HTTP gateway, with conditions as headers, and records them. No fault hits the gateway. */
-final class GatewayCaller implements AutoCloseable {
+/** Sends calls through the HTTP gateway or the HTTP API of the nodes, with conditions as headers, and records them. No fault hits the gateway. */
+final class GatewayCaller implements TransactionSender, AutoCloseable {
     private static final String NAME = "gateway";
     private static final int STATUS_OK = 200;
     private static final int STATUS_NOT_FOUND = 404;
@@ -29,16 +37,22 @@ final class GatewayCaller implements AutoCloseable {
 
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final @Nullable NodeHttpSender nodes;
     private final URI gateway;
     private final String token;
     private final RecordingClient recorder;
     private final Findings findings;
 
-    GatewayCaller(URI gateway, String token, RecordingClient client, Findings findings) {
+    GatewayCaller(URI gateway, String token, boolean usesNodes, RecordingClient client, Findings findings) {
+        this.nodes = usesNodes ? new NodeHttpSender(httpClient, client.client(), findings) : null;
         this.gateway = gateway;
         this.token = token;
         this.recorder = new RecordingClient(NAME, client.client(), findings);
         this.findings = findings;
+    }
+
+    boolean usesNodes() {
+        return nodes != null;
     }
 
     CompletableFuture<?> sendRandomCall(RootHistory root, RandomGenerator random) {
@@ -58,9 +72,19 @@ final class GatewayCaller implements AutoCloseable {
         HttpRequest.Builder request =
                 mutations.size() == 1 && mutations.getFirst().kind() != Mutation.Kind.CHECK
                         ? createWrite(mutations.getFirst())
-                        : createBatch(mutations);
+                        : createBatch("batch", mutations);
         return recorder.recordWrite(
                 root, mutations, () -> sendRequest(request).thenApply(response -> parseVersion(parseBody(response))));
+    }
+
+    @Override
+    public CompletableFuture<Answer> sendRequest(Request request) {
+        HttpRequest.Builder builder =
+                createBatch(request.isTransaction() ? "transaction" : "batch", request.mutations());
+        if (request.idempotencyKey() != null) {
+            builder.header("Idempotency-Key", request.idempotencyKey());
+        }
+        return sendRequest(builder).thenApply(response -> parseAnswer(parseBody(response)));
     }
 
     @Override
@@ -97,7 +121,7 @@ final class GatewayCaller implements AutoCloseable {
                         mutation.kind().name(), HttpRequest.BodyPublishers.ofByteArray(RootHistory.encodeValue(value)));
     }
 
-    private HttpRequest.Builder createBatch(List<Mutation> mutations) {
+    private HttpRequest.Builder createBatch(String path, List<Mutation> mutations) {
         ObjectNode body = MAPPER.createObjectNode();
         ArrayNode operations = body.putArray("operations");
         for (Mutation mutation : mutations) {
@@ -108,6 +132,11 @@ final class GatewayCaller implements AutoCloseable {
                 case DELETE -> operation.put("op", "delete");
                 case DELETE_RECURSIVE -> operation.put("op", "delete").put("recursive", true);
                 case CHECK -> operation.put("op", "check");
+                case GET -> operation.put("op", "get");
+                case INCREMENT -> addIncrement(operation, Objects.requireNonNull(mutation.increment()));
+            }
+            if (mutation.predicate() != null) {
+                addPredicate(operation, mutation.predicate());
             }
             if (mutation.value() != null) {
                 operation.set("document", MAPPER.readTree(RootHistory.encodeValue(mutation.value())));
@@ -118,7 +147,47 @@ final class GatewayCaller implements AutoCloseable {
                 operation.put("if_version", Long.toString(mutation.ifVersion()));
             }
         }
-        return createRequest("batch").POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+        return createRequest(path).POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+    }
+
+    private static void addIncrement(ObjectNode operation, Mutation.Increment increment) {
+        operation
+                .put("op", "increment")
+                .put("field", "/" + increment.member())
+                .put("by", increment.amount())
+                .put("min", increment.min())
+                .put("max", increment.max())
+                .put("create_if_absent", increment.createsDocument());
+    }
+
+    private static void addPredicate(ObjectNode operation, Mutation.Predicate predicate) {
+        if (predicate.equals(Mutation.Predicate.DOCUMENT_EXISTS)) {
+            operation.put("if_exists", true);
+            return;
+        }
+        ObjectNode fields = operation
+                .putArray("if")
+                .addObject()
+                .put("field", "/" + predicate.member())
+                .put("op", predicate.operator().name().toLowerCase(Locale.ROOT));
+        if (predicate.operator() == FieldPredicate.Operator.EXISTS) {
+            fields.put("value", true);
+        } else {
+            fields.put("value", predicate.value());
+        }
+    }
+
+    private static Answer parseAnswer(JsonNode body) {
+        List<Operation.Result> results = new ArrayList<>();
+        for (int index = 0; index < body.required("results").size(); index++) {
+            JsonNode result = body.required("results").get(index);
+            JsonNode value = result.has("value") ? result.get("value") : result.get("document");
+            if (value != null) {
+                results.add(new Operation.Result(
+                        index, parseVersion(result), RootHistory.decodeValue(MAPPER.writeValueAsBytes(value))));
+            }
+        }
+        return new Answer(parseVersion(body), results);
     }
 
     private CompletableFuture<?> getDocument(RootHistory root, String coordinate) {
@@ -188,8 +257,9 @@ final class GatewayCaller implements AutoCloseable {
                 .map(tag -> tag.equals("*") ? " If-Match: *" : " If-Match: version")
                 .or(() -> request.headers().firstValue("If-None-Match").map(_ -> " If-None-Match: *"))
                 .orElse("");
-        return httpClient
-                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        return (nodes != null && ThreadLocalRandom.current().nextInt(5) > 0
+                        ? nodes.sendRequest(request)
+                        : httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
                 .thenApply(response -> {
                     findings.incrementCount("HTTP " + response.statusCode() + condition);
                     return response;
@@ -203,8 +273,13 @@ final class GatewayCaller implements AutoCloseable {
 
     private static void requireSuccess(HttpResponse<String> response) {
         if (response.statusCode() != STATUS_OK) {
-            String code = MAPPER.readTree(response.body()).required("error").asString();
-            throw new ArcstoreException(ErrorCode.valueOf(code), response.body());
+            JsonNode error = MAPPER.readTree(response.body());
+            throw new ArcstoreException(
+                    ErrorCode.valueOf(error.required("error").asString()),
+                    response.body(),
+                    error.has("operation_index")
+                            ? OptionalInt.of(error.get("operation_index").asInt())
+                            : OptionalInt.empty());
         }
     }
 

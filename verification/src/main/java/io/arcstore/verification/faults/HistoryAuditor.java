@@ -38,6 +38,10 @@ final class HistoryAuditor implements AutoCloseable {
         roots.add(root);
     }
 
+    List<RootHistory> listRoots() {
+        return List.copyOf(roots);
+    }
+
     void retireRoot(RootHistory root) {
         addRoot(root);
         executor.execute(() -> checkRoot(root));

@@ -34,10 +34,12 @@ final class MaximumLoad {
     void checkEachCall() {
         for (MaximumCalls.WriteKind kind : MaximumCalls.WriteKind.values()) {
             workload.getClient().writeUntilApplied(root, () -> calls.drawWrite(kind, random));
+            findings.logEvent(kind + " has succeeded");
             findings.addEvidence(Promise.LIMITS, 1);
         }
         for (MaximumCalls.ReadKind kind : MaximumCalls.ReadKind.values()) {
             workload.getClient().readUntilAnswered(root, calls.drawRead(kind, random));
+            findings.logEvent(kind + " has succeeded");
             findings.addEvidence(Promise.LIMITS, 1);
         }
         findings.logEvent("each maximum-size call has succeeded");

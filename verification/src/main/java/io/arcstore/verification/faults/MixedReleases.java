@@ -44,6 +44,7 @@ final class MixedReleases {
         restartNodes(observer.getMemberIds().stream()
                 .filter(previousReleaseNodeIds::contains)
                 .toList());
+        processes.setLauncherSelector(_ -> processes.getLauncher());
         findings.logEvent("finalizing the upgrade");
         processes.runLauncher("cluster", "finalize-upgrade").requireSuccess();
         observer.waitUntilRecovered();

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
         name = "observe",
         showDefaultValues = true,
         description = "Sends load to an existing test cluster and checks the answers, without injecting faults. "
-                + "It writes the roots users/SEED-* and sellers/SEED-*, which must not exist.")
+                + "It writes the roots users/SEED-*, sellers/SEED-* and ledgers/SEED-*, which must not exist.")
 final class ObserveCommand implements Callable<Integer> {
     private static final int REPORT_INTERVAL_SECONDS = 5;
 
@@ -39,7 +39,7 @@ final class ObserveCommand implements Callable<Integer> {
 
     @Option(
             names = "--skip-cluster-scan",
-            description = "Export single roots only. An export above them scans every document of the cluster.")
+            description = "Export and scan single roots only. A call above them visits every root of the cluster.")
     private boolean skipsClusterScan;
 
     private final Findings findings;
@@ -54,7 +54,7 @@ final class ObserveCommand implements Callable<Integer> {
         Files.createDirectories(outputDirectory);
         try (ArcstoreClient client = ArcstoreClient.connect(options);
                 Workload workload = new Workload(
-                        new WorkloadOptions(options, WorkloadOptions.DEFAULT_CLIENT_COUNT, null, false),
+                        new WorkloadOptions(options, WorkloadOptions.DEFAULT_CLIENT_COUNT, null, false, false, false),
                         seed,
                         callsPerSecond,
                         !skipsClusterScan,
@@ -73,7 +73,13 @@ final class ObserveCommand implements Callable<Integer> {
         } catch (NoProgressException failure) {
             findings.addViolation(Promise.PROGRESS, String.valueOf(failure.getMessage()));
         }
-        return findings.printReport(
-                List.of(Promise.HISTORY, Promise.DURABILITY, Promise.EPOCH, Promise.CURSORS, Promise.PROGRESS));
+        return findings.printReport(List.of(
+                Promise.HISTORY,
+                Promise.DURABILITY,
+                Promise.TRANSACTIONS,
+                Promise.ATOMICITY,
+                Promise.EPOCH,
+                Promise.CURSORS,
+                Promise.PROGRESS));
     }
 }

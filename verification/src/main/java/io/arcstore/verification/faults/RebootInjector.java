@@ -20,7 +20,8 @@ final class RebootInjector {
 
     /** Selects none, about half or all of {@code nodeIds} for a round of {@code fault}, and always all for a full restart. */
     void selectNodes(List<String> nodeIds, Fault fault) {
-        boolean isFullRestart = fault == Fault.KILL_ALL || fault == Fault.DRAIN_WITH_RESTART;
+        boolean isFullRestart =
+                fault == Fault.KILL_ALL || fault == Fault.POWER_CUT || fault == Fault.DRAIN_WITH_RESTART;
         double probability = isFullRestart ? 1 : random.nextInt(3) / 2.0;
         rebootingNodeIds =
                 nodeIds.stream().filter(_ -> random.nextDouble() < probability).toList();

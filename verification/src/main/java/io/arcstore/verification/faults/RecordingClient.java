@@ -6,6 +6,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.routing.Operation;
 import io.arcstore.routing.Page;
 import io.arcstore.routing.Subring;
+import io.arcstore.verification.history.ClientOperations;
 import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.ObservedDocument;
@@ -23,7 +24,7 @@ import java.util.function.Supplier;
 /** Sends calls through an {@link ArcstoreClient} and records each request and result in the history of its root. */
 record RecordingClient(String name, ArcstoreClient client, Findings findings) {
     /** The codes with which a cluster under faults may refuse a valid call. */
-    private static final Set<ErrorCode> REFUSAL_CODES =
+    static final Set<ErrorCode> REFUSAL_CODES =
             Set.of(ErrorCode.UNAVAILABLE, ErrorCode.OVERLOADED, ErrorCode.DRAINING, ErrorCode.DISK_FULL);
 
     /** The result is the error code, or empty if the write was applied. */
@@ -128,11 +129,21 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
 
     /** Sends writes from {@code writeFactory} until one is acknowledged. */
     void writeUntilApplied(RootHistory root, Supplier<List<Mutation>> writeFactory) {
-        Waits.waitUntilEmpty(
-                "a write to " + root.getCoordinate(),
-                () -> sendWrite(root, writeFactory.get()).join().stream()
-                        .map(ErrorCode::name)
-                        .toList());
+        String goal = "a write to " + root.getCoordinate();
+        Waits.waitUntilEmpty(goal, () -> {
+            List<Mutation> mutations = writeFactory.get();
+            List<Operation> operations =
+                    mutations.stream().map(RecordingClient::toOperation).toList();
+            Supplier<CompletableFuture<Long>> sendCall =
+                    () -> client.batchAsync(operations).whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            findings.logEvent(goal + " failed with " + getErrorCode(failure) + ": " + failure);
+                        }
+                    });
+            return recordWrite(root, mutations, sendCall).join().stream()
+                    .map(ErrorCode::name)
+                    .toList();
+        });
     }
 
     List<List<ObservedDocument>> readUntilAnswered(RootHistory root, List<SubringQuery> queries) {
@@ -152,7 +163,7 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
         return results;
     }
 
-    private void checkRefusal(ErrorCode code, List<?> request, Throwable failure) {
+    void checkRefusal(ErrorCode code, List<?> request, Throwable failure) {
         if (!REFUSAL_CODES.contains(code)) {
             findings.addViolation(
                     Promise.HISTORY,
@@ -161,7 +172,7 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
         }
     }
 
-    private ErrorCode getErrorCode(Throwable failure) {
+    ErrorCode getErrorCode(Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         if (cause instanceof ArcstoreException exception) {
             return exception.getCode();
@@ -170,20 +181,9 @@ record RecordingClient(String name, ArcstoreClient client, Findings findings) {
         return ErrorCode.OUTCOME_UNKNOWN;
     }
 
-    private static Operation toOperation(Mutation mutation) {
-        String coordinate = mutation.coordinate();
-        byte[] json = RootHistory.encodeValue(Objects.requireNonNullElse(mutation.value(), ""));
-        Operation operation = switch (mutation.kind()) {
-            case PUT -> Operation.put(coordinate, json);
-            case PATCH -> Operation.patch(coordinate, json);
-            case DELETE -> Operation.delete(coordinate);
-            case DELETE_RECURSIVE -> Operation.deleteSubtree(coordinate);
-            case CHECK -> Operation.check(coordinate);
-        };
-        if (mutation.ifAbsent()) {
-            return operation.ifAbsent();
-        }
-        return mutation.ifVersion() == 0 ? operation : operation.ifVersion(mutation.ifVersion());
+    static Operation toOperation(Mutation mutation) {
+        return ClientOperations.convertMutation(
+                mutation, RootHistory.encodeValue(Objects.requireNonNullElse(mutation.value(), "")));
     }
 
     static List<Subring> toSubrings(RootHistory root, List<SubringQuery> queries) {

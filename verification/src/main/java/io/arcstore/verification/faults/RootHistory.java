@@ -40,9 +40,14 @@ final class RootHistory {
     private volatile List<SubringQuery> coveringQueries;
 
     RootHistory(String coordinate, boolean isGiant, LongSupplier clock) {
+        this(coordinate, isGiant, new HistoryRecorder(clock));
+    }
+
+    /** The roots of a {@link RootGroup} share their {@code recorder}. */
+    RootHistory(String coordinate, boolean isGiant, HistoryRecorder recorder) {
         this.coordinate = coordinate;
         this.isGiant = isGiant;
-        this.recorder = new HistoryRecorder(clock);
+        this.recorder = recorder;
         this.coveringQueries = List.of(SubringQuery.ofDescendants(coordinate, 8, 5_000, false));
     }
 
@@ -117,13 +122,16 @@ final class RootHistory {
         return Padding.expandValue(value.replace(EMPTY_PADDING, PADDING));
     }
 
+    static String decodeValue(byte[] json) {
+        return Padding.abbreviateDocument(json).replace(PADDING, EMPTY_PADDING);
+    }
+
     ObservedDocument observeDocument(Document document) {
         return observeDocument(document.getCoordinate().toString(), document.getVersion(), document.getJson());
     }
 
     ObservedDocument observeDocument(String documentCoordinate, long version, byte[] json) {
-        ObservedDocument observed = new ObservedDocument(
-                documentCoordinate, version, Padding.abbreviateDocument(json).replace(PADDING, EMPTY_PADDING));
+        ObservedDocument observed = new ObservedDocument(documentCoordinate, version, decodeValue(json));
         observeVersion(observed.coordinate(), observed.version());
         return internedDocuments.computeIfAbsent(observed, _ -> observed);
     }

@@ -2,6 +2,7 @@ package io.arcstore.verification.faults;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Feature;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,12 @@ final class Workload implements AutoCloseable {
     private static final int ACTIVE_ROOT_COUNT = 24;
     private static final int GIANT_ROOT_COUNT = 3;
     private static final int GATEWAY_PERCENT = 10;
+    private static final int NODE_HTTP_PERCENT = 50;
+
+    /** The share of the bursts that also go to the {@link TransactionLoad}, once the cluster has transactions. */
+    private static final int TRANSACTION_PERCENT = 25;
+
+    private static final int LEDGER_THREAD_COUNT = 3;
     private static final long MAX_SCHEDULE_LAG_NANOS = 100_000_000;
 
     /** The short timeouts produce unknown outcomes, and the long ones produce retries across a whole fault. */
@@ -37,7 +45,11 @@ final class Workload implements AutoCloseable {
     private final DirectCaller directCaller;
     private final @Nullable GatewayCaller gatewayCaller;
     private final HistoryAuditor auditor;
+    private final TransactionLoad transactionLoad;
+    private final TransactionAuditor transactionAuditor;
+    private final Ledger ledger;
     private final long seed;
+    private final boolean scansAllRoots;
     private final long callIntervalNanos;
     private final List<RootHistory> activeRoots = new CopyOnWriteArrayList<>();
     private final AtomicInteger inFlightCount = new AtomicInteger();
@@ -52,11 +64,12 @@ final class Workload implements AutoCloseable {
             WorkloadOptions options,
             long seed,
             int callsPerSecond,
-            boolean exportsAllRoots,
+            boolean scansAllRoots,
             Path outputDirectory,
             Findings findings) {
         this.findings = findings;
         this.seed = seed;
+        this.scansAllRoots = scansAllRoots;
         this.callIntervalNanos = 1_000_000_000L / callsPerSecond;
         for (int index = 0; index < options.clientCount(); index++) {
             Duration timeout = CLIENT_TIMEOUTS.get(index % CLIENT_TIMEOUTS.size());
@@ -67,8 +80,17 @@ final class Workload implements AutoCloseable {
         this.directCaller = new DirectCaller(clients.getFirst().client(), findings);
         this.gatewayCaller = options.gateway() == null
                 ? null
-                : new GatewayCaller(options.gateway(), options.client().token(), clients.getFirst(), findings);
+                : new GatewayCaller(
+                        options.gateway(),
+                        options.client().token(),
+                        options.usesNodeHttp(),
+                        clients.getFirst(),
+                        findings);
         this.auditor = new HistoryAuditor(clients.getFirst(), outputDirectory, findings);
+        this.transactionLoad = new TransactionLoad(
+                clients, options.hasPreviousGateway() ? null : gatewayCaller, seed, () -> !isStopped, findings);
+        this.transactionAuditor = new TransactionAuditor(clients.getFirst(), outputDirectory, findings);
+        this.ledger = new Ledger(seed, suspensionLock.readLock(), findings);
         for (int index = 0; index < ACTIVE_ROOT_COUNT; index++) {
             activeRoots.add(createRoot(index < GIANT_ROOT_COUNT));
         }
@@ -77,11 +99,12 @@ final class Workload implements AutoCloseable {
                 seed,
                 () -> !isStopped,
                 suspensionLock.readLock(),
-                exportsAllRoots,
+                scansAllRoots,
                 findings);
         this.sender = CompletableFuture.allOf(
                 startThread(this::sendCalls),
                 startThread(cursorCheck::runPasses),
+                startThread(this::runLedger),
                 options.writesCatalogs() ? startThread(this::writeCatalogs) : CompletableFuture.completedFuture(null));
     }
 
@@ -102,6 +125,14 @@ final class Workload implements AutoCloseable {
         return clients.getFirst();
     }
 
+    List<RootHistory> listAuditedRoots() {
+        return auditor.listRoots();
+    }
+
+    Ledger getLedger() {
+        return ledger;
+    }
+
     DirectCaller getDirectCaller() {
         return directCaller;
     }
@@ -114,6 +145,16 @@ final class Workload implements AutoCloseable {
             action.run();
         } finally {
             suspensionLock.writeLock().unlock();
+        }
+    }
+
+    /** Runs {@code action} outside of {@link #runWhileSuspended}. */
+    void runBesideLoad(Runnable action) {
+        suspensionLock.readLock().lock();
+        try {
+            action.run();
+        } finally {
+            suspensionLock.readLock().unlock();
         }
     }
 
@@ -141,6 +182,10 @@ final class Workload implements AutoCloseable {
         try {
             waitUntilIdle();
             auditor.readAllRoots();
+            transactionLoad.getGroups().parallelStream().forEach(transactionAuditor::checkGroup);
+            if (ledger.hasTransfers()) {
+                ledger.checkFinalAmounts(getClient().client());
+            }
         } finally {
             auditor.checkAllRoots();
         }
@@ -195,6 +240,24 @@ final class Workload implements AutoCloseable {
         }
     }
 
+    private boolean hasTransactions() {
+        return directCaller.getNewestTopology().isEnabled(Feature.CHANGE_SETS);
+    }
+
+    private void runLedger() {
+        ledger.startSplits(getClient().client(), () -> !isStopped);
+        while (!isStopped && !hasTransactions()) {
+            Waits.sleep(Duration.ofMillis(100));
+        }
+        List<ArcstoreClient> callers =
+                clients.stream().map(RecordingClient::client).toList();
+        IntStream.range(0, LEDGER_THREAD_COUNT)
+                .mapToObj(index -> startThread(
+                        () -> ledger.sendCalls(callers, new SplittableRandom(seed + index), () -> !isStopped)))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
     private void sendCalls() {
         RandomGenerator random = new SplittableRandom(seed);
         long nextCallNanos = System.nanoTime();
@@ -209,6 +272,9 @@ final class Workload implements AutoCloseable {
             suspensionLock.readLock().lock();
             try {
                 sendConcurrentCalls(callCount, random);
+                if (hasTransactions() && random.nextInt(100) < TRANSACTION_PERCENT) {
+                    transactionLoad.sendCalls(callCount).forEach(call -> trackCall(call, "a group of roots"));
+                }
             } finally {
                 suspensionLock.readLock().unlock();
             }
@@ -230,20 +296,23 @@ final class Workload implements AutoCloseable {
                 > 1;
         for (int index = 0; index < callCount && root.tryBeginCall(); index++) {
             findings.addCount("calls on split roots", isSplit ? 1 : 0);
-            inFlightCount.incrementAndGet();
-            var _ = sendRandomCall(root, random).whenComplete((_, failure) -> {
-                if (failure != null) {
-                    findings.addViolation(
-                            Promise.HISTORY, "cannot record a call on " + root.getCoordinate() + ": " + failure);
-                }
-                root.endCall();
-                inFlightCount.decrementAndGet();
-            });
+            trackCall(sendRandomCall(root, random).whenComplete((_, _) -> root.endCall()), root.getCoordinate());
         }
     }
 
+    private void trackCall(CompletableFuture<?> call, String target) {
+        inFlightCount.incrementAndGet();
+        var _ = call.whenComplete((_, failure) -> {
+            if (failure != null) {
+                findings.addViolation(Promise.HISTORY, "cannot record a call on " + target + ": " + failure);
+            }
+            inFlightCount.decrementAndGet();
+        });
+    }
+
     private CompletableFuture<?> sendRandomCall(RootHistory root, RandomGenerator random) {
-        if (gatewayCaller != null && random.nextInt(100) < GATEWAY_PERCENT) {
+        if (gatewayCaller != null
+                && random.nextInt(100) < (gatewayCaller.usesNodes() ? NODE_HTTP_PERCENT : GATEWAY_PERCENT)) {
             return gatewayCaller.sendRandomCall(root, random);
         }
         CallGenerator generator = new CallGenerator(root, random);
@@ -251,6 +320,9 @@ final class Workload implements AutoCloseable {
         int percentile = random.nextInt(100);
         if (percentile < 12) {
             return directCaller.sendRandomCall(root, random);
+        }
+        if (percentile < 22 && directCaller.getNewestTopology().isEnabled(Feature.SELECTIONS)) {
+            return new SelectiveCaller(client, root, random, scansAllRoots).sendRandomCall();
         }
         if (percentile < 60) {
             return client.sendRead(root, generator.drawRead());

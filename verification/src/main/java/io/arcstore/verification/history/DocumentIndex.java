@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the coordinates that the operations on one root name, in coordinate order. A subtree is a contiguous range
+ * Numbers the coordinates that some operations name, in coordinate order. A subtree is a contiguous range
  * of these document ids, starting with its own document.
  */
 final class DocumentIndex {
@@ -24,13 +24,16 @@ final class DocumentIndex {
     private final Map<String, Integer> idsByCoordinate = new HashMap<>();
     private final Map<SubringQuery, int[]> descendantsByQuery = new HashMap<>();
 
-    DocumentIndex(String root, List<Operation> operations) {
+    DocumentIndex(List<Operation> operations) {
         Set<String> coordinates = new HashSet<>();
         for (Operation operation : operations) {
-            for (String coordinate : listCoordinates(operation)) {
-                if (coordinates.add(coordinate) && !getRoot(coordinate).equals(root)) {
-                    throw new ViolationException("a call that spans roots was not refused", operation);
-                }
+            List<String> ownCoordinates = listCoordinates(operation);
+            coordinates.addAll(ownCoordinates);
+            String root = getRoot(ownCoordinates.getFirst());
+            if (!Transactions.isTransaction(operation)
+                    && !ownCoordinates.stream()
+                            .allMatch(coordinate -> getRoot(coordinate).equals(root))) {
+                throw new ViolationException("a call that spans roots was not refused", operation);
             }
         }
         entries = coordinates.stream()
@@ -50,6 +53,14 @@ final class DocumentIndex {
         List<String> coordinates = new ArrayList<>();
         switch (operation) {
             case Operation.Write write -> write.mutations().forEach(mutation -> coordinates.add(mutation.coordinate()));
+            case Operation.FilteredRead read -> {
+                read.results()
+                        .forEach(result ->
+                                coordinates.add(result.query().subring().coordinate()));
+                read.results()
+                        .forEach(result ->
+                                result.documents().forEach(document -> coordinates.add(document.coordinate())));
+            }
             case Operation.Read read -> {
                 read.subrings().forEach(subring -> coordinates.add(subring.coordinate()));
                 read.results().forEach(result -> result.forEach(document -> coordinates.add(document.coordinate())));

@@ -1,5 +1,6 @@
 package io.arcstore.verification.history;
 
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -26,6 +27,38 @@ final class DocumentValues {
         if (!patch.isObject() || patch.valueStream().anyMatch(JsonNode::isObject)) {
             throw new IllegalArgumentException("the value of a patch must be a flat JSON object, but is " + text);
         }
+    }
+
+    /** Returns whether {@code predicate} holds for {@code document}, which is null if it is absent. */
+    static boolean matchesPredicate(@Nullable JsonNode document, Mutation.Predicate predicate) {
+        JsonNode member =
+                document == null || predicate.member().isEmpty() ? document : document.get(predicate.member());
+        Integer number = member != null && member.isInt() ? member.intValue() : null;
+        return switch (predicate.operator()) {
+            case EXISTS -> member != null;
+            case EQ -> number != null && number == predicate.value();
+            case NE -> number == null || number != predicate.value();
+            case LT -> number != null && number < predicate.value();
+            case LE -> number != null && number <= predicate.value();
+            case GT -> number != null && number > predicate.value();
+            case GE -> number != null && number >= predicate.value();
+        };
+    }
+
+    /** Returns the document after {@code increment}, or null if a bound or the type of a value forbids it. */
+    static @Nullable JsonNode applyIncrement(@Nullable JsonNode document, Mutation.Increment increment) {
+        ObjectNode result = JsonMapper.shared().createObjectNode();
+        if (document instanceof ObjectNode object) {
+            result.setAll(object);
+        } else if (document != null) {
+            return null;
+        }
+        JsonNode member = result.get(increment.member());
+        if (member != null && !member.isInt()) {
+            return null;
+        }
+        int sum = Math.addExact(member == null ? 0 : member.intValue(), increment.amount());
+        return sum < increment.min() || sum > increment.max() ? null : result.put(increment.member(), sum);
     }
 
     /** Applies a flat RFC 7396 merge patch. */

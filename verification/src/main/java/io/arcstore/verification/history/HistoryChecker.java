@@ -8,6 +8,10 @@ import java.util.List;
 /**
  * Checks that a history of Arcstore calls is linearizable, one root (the first two segments) at a time.
  *
+ * <p>The part of a transaction in a root is one step of that root, between the invocation and the acknowledgement. In addition, the
+ * writes and transactions of the roots that transactions connect must have one serial order that respects real time. Reads are no
+ * part of that order, since one root can show a transaction before another does.
+ *
  * <p>Every root starts empty, so the history must contain every write to the roots that it names. Versions are
  * opaque: a batch gives one positive version to all that it puts or patches, and the versions of one coordinate
  * increase strictly, also across a delete. The version reported for a delete or a check is ignored.
@@ -32,17 +36,24 @@ public final class HistoryChecker {
                 .filter(operation ->
                         !(operation instanceof Operation.Write write && write.outcome() == Operation.Outcome.REFUSED))
                 .toList();
-        return LinearizabilityChecker.checkPartitions(
-                unrefused,
+        CheckResult rootResult = LinearizabilityChecker.checkPartitions(
+                Transactions.divideByRoot(unrefused),
                 operation -> DocumentIndex.getRoot(
                         DocumentIndex.listCoordinates(operation).getFirst()),
-                (root, operations) ->
-                        checkRoot(root, operations, baseStepCount + STEP_COUNT_PER_OPERATION * operations.size()));
+                (_, operations) -> checkOperations(operations, baseStepCount));
+        List<Operation> requests = Transactions.listConnectedRequests(unrefused);
+        return !rootResult.isLinearizable() || requests.isEmpty()
+                ? rootResult
+                : LinearizabilityChecker.checkPartitions(
+                        requests,
+                        _ -> "the requests of all roots",
+                        (_, operations) -> checkOperations(operations, baseStepCount));
     }
 
-    private static CheckResult checkRoot(String root, List<Operation> operations, long maxStepCount) {
+    private static CheckResult checkOperations(List<Operation> operations, long baseStepCount) {
+        long maxStepCount = baseStepCount + STEP_COUNT_PER_OPERATION * operations.size();
         try {
-            DocumentIndex index = new DocumentIndex(root, operations);
+            DocumentIndex index = new DocumentIndex(operations);
             StepCompiler compiler = new StepCompiler(index);
             VersionTable versions = new VersionTable(
                     index, operations.stream().map(compiler::compileOperation).toList());

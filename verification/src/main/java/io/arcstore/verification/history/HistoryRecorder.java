@@ -6,8 +6,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe, in-memory record of client calls. Invoke before the first attempt is sent, and record the result
@@ -20,6 +22,9 @@ import java.util.function.LongSupplier;
  * }</pre>
  */
 public final class HistoryRecorder {
+    /** The client of the deletes that leaders make at expiry times. */
+    public static final String EXPIRY_CLIENT = "expiry";
+
     private final LongSupplier clock;
     private final List<Operation> completedOperations = new ArrayList<>();
     private final Set<PendingWrite> pendingWrites = new LinkedHashSet<>();
@@ -38,9 +43,15 @@ public final class HistoryRecorder {
         return invokeWrite(client, List.of(mutations));
     }
 
-    public synchronized PendingWrite invokeWrite(String client, List<Mutation> mutations) {
+    public PendingWrite invokeWrite(String client, List<Mutation> mutations) {
+        return invokeRequest(client, mutations, /* isTransaction= */ false);
+    }
+
+    /** With {@code isTransaction}, the mutations may lie in several roots. */
+    public synchronized PendingWrite invokeRequest(String client, List<Mutation> mutations, boolean isTransaction) {
         long now = clock.getAsLong();
-        PendingWrite write = new PendingWrite(new Operation.Write(client, now, now, mutations, Outcome.UNKNOWN, 0));
+        PendingWrite write = new PendingWrite(
+                new Operation.Write(client, now, now, mutations, Outcome.UNKNOWN, 0, null, null, isTransaction));
         pendingWrites.add(write);
         return write;
     }
@@ -51,6 +62,17 @@ public final class HistoryRecorder {
 
     public PendingRead invokeRead(String client, List<SubringQuery> subrings) {
         return new PendingRead(client, clock.getAsLong(), List.copyOf(subrings));
+    }
+
+    /** Returns the recorder of the results. Each call of it adds a read that was invoked now. */
+    public Consumer<List<FilteredQuery.Result>> invokeFilteredRead(String client) {
+        long invokedAt = clock.getAsLong();
+        return results -> {
+            Operation read = new Operation.FilteredRead(client, invokedAt, clock.getAsLong(), results);
+            synchronized (this) {
+                completedOperations.add(read);
+            }
+        };
     }
 
     /** Returns the history so far, with each write in flight as UNKNOWN. */
@@ -89,6 +111,15 @@ public final class HistoryRecorder {
         }
 
         public void recordOutcome(Outcome outcome, long version) {
+            recordOutcome(outcome, version, null, null);
+        }
+
+        /** See {@link Operation.Write}. */
+        public void recordOutcome(
+                Outcome outcome,
+                long version,
+                @Nullable List<Operation.Result> results,
+                @Nullable Integer failedIndex) {
             synchronized (HistoryRecorder.this) {
                 if (!pendingWrites.remove(this)) {
                     throw new IllegalStateException("second outcome " + outcome + " for " + request.mutations());
@@ -99,7 +130,10 @@ public final class HistoryRecorder {
                         clock.getAsLong(),
                         request.mutations(),
                         outcome,
-                        version));
+                        version,
+                        results,
+                        failedIndex,
+                        request.isTransaction()));
             }
         }
     }

@@ -71,6 +71,7 @@ final class RootModel implements Model<RootState, Step> {
     private List<Transition> listTransitions(RootState state, Step step) {
         return switch (step) {
             case Step.Read read -> List.of(applyRead(state, read));
+            case FilteredReadStep read -> List.of(applyFilteredRead(state, read));
             case Step.Write write -> {
                 List<Transition> transitions = new ArrayList<>(1);
                 write.versions().forEach(version -> transitions.add(applyWrite(state, write, version)));
@@ -95,6 +96,16 @@ final class RootModel implements Model<RootState, Step> {
         return new Accepted(countObservations(state, read));
     }
 
+    private Transition applyFilteredRead(RootState state, FilteredReadStep read) {
+        FilteredQuery.Result contradicted = read.findContradictedResult(state);
+        return contradicted == null
+                ? new Accepted(countObservations(state, read))
+                : new Rejected(() -> "the matches are "
+                        + read.selectIds(state, contradicted.query()).stream()
+                                .map(id -> index.getCoordinate(id) + " = " + state.getDocument(id))
+                                .toList());
+    }
+
     private static RootState countObservations(RootState state, Step step) {
         for (Observation observation : step.observations()) {
             Document old = state.getDocument(observation.documentId());
@@ -109,30 +120,37 @@ final class RootModel implements Model<RootState, Step> {
     private Transition applyWrite(RootState state, Step.Write write, long version) {
         Map<Integer, @Nullable JsonNode> newValues = new HashMap<>();
         BitSet writtenIds = new BitSet();
-        for (Change change : write.changes()) {
+        for (int changeIndex = 0; changeIndex < write.changes().size(); changeIndex++) {
+            Change change = write.changes().get(changeIndex);
             int id = change.documentId();
             Mutation mutation = change.mutation();
             boolean isChanged = newValues.containsKey(id);
             JsonNode value =
                     isChanged ? newValues.get(id) : state.getDocument(id).value();
             boolean hasVersion = !isChanged && state.getDocument(id).hasVersion(mutation.ifVersion());
-            boolean isConditionFailed =
-                    (mutation.ifAbsent() && value != null) || (mutation.ifVersion() != 0 && !hasVersion);
-            boolean isNotFound = mutation.kind() == Mutation.Kind.PATCH && value == null;
+            Mutation.Increment increment = mutation.increment();
+            boolean isNotFound = value == null
+                    && (mutation.kind() == Mutation.Kind.PATCH || (increment != null && !increment.createsDocument()));
+            JsonNode newValue = computeValue(change, value);
+            boolean isConditionFailed = (mutation.ifAbsent() && value != null)
+                    || (mutation.ifVersion() != 0 && !hasVersion)
+                    || (mutation.predicate() != null && !DocumentValues.matchesPredicate(value, mutation.predicate()))
+                    || (increment != null && !isNotFound && newValue == null);
             if (isConditionFailed || isNotFound) {
                 if (!isReadOnly(write)) {
                     return rejectDocument(state, id);
                 }
-                if (write.outcome() == Outcome.NOT_FOUND ? isNotFound : isConditionFailed) {
+                Integer failedIndex = write.source().failedIndex();
+                if ((write.outcome() == Outcome.NOT_FOUND ? isNotFound : isConditionFailed)
+                        && (failedIndex == null || failedIndex == changeIndex)) {
                     return new Accepted(state);
                 }
-            } else if (mutation.kind().hasValue()) {
+            } else if (!matchesResult(write, changeIndex, newValue, isChanged ? null : state.getDocument(id))) {
+                return rejectDocument(state, id);
+            } else if (mutation.kind().storesDocument()) {
                 writtenIds.set(id);
-                boolean isPatch = mutation.kind() == Mutation.Kind.PATCH;
-                newValues.put(
-                        id,
-                        isPatch && value != null ? DocumentValues.applyPatch(value, change.value()) : change.value());
-            } else if (mutation.kind() != Mutation.Kind.CHECK) {
+                newValues.put(id, newValue);
+            } else if (change.modifiesDocument(id)) {
                 for (int deletedId = id; deletedId < change.endId(); deletedId++) {
                     if (newValues.containsKey(deletedId)
                             || state.getDocument(deletedId).value() != null) {
@@ -146,6 +164,41 @@ final class RootModel implements Model<RootState, Step> {
         }
         RootState observed = write.outcome() == Outcome.APPLIED ? countObservations(state, write) : state;
         return commitValues(observed, newValues, writtenIds, version);
+    }
+
+    /** Returns the document after {@code change}. It is null for an absent one, and after an operation that fails. */
+    private static @Nullable JsonNode computeValue(Change change, @Nullable JsonNode value) {
+        return switch (change.mutation().kind()) {
+            case PUT -> change.value();
+            case PATCH -> value == null ? null : DocumentValues.applyPatch(value, change.value());
+            case INCREMENT ->
+                DocumentValues.applyIncrement(
+                        value, Objects.requireNonNull(change.mutation().increment()));
+            case DELETE, DELETE_RECURSIVE -> null;
+            case CHECK, GET -> value;
+        };
+    }
+
+    /** Compares what the client has received with {@code value}. {@code unchanged} is null if the batch has changed the document. */
+    private static boolean matchesResult(
+            Step.Write write, int changeIndex, @Nullable JsonNode value, @Nullable Document unchanged) {
+        if (write.source().results() == null) {
+            return true;
+        }
+        Mutation mutation = write.changes().get(changeIndex).mutation();
+        Operation.Result result = write.source().findResult(changeIndex);
+        if (value == null || (mutation.kind() != Mutation.Kind.GET && mutation.increment() == null)) {
+            return result == null;
+        } else if (result == null) {
+            return false;
+        } else if (mutation.increment() != null) {
+            return result.value()
+                    .equals(value.get(mutation.increment().member()).toString());
+        }
+        return value.equals(DocumentValues.parseValue(result.value()))
+                && (unchanged == null
+                        ? result.version() == write.source().version()
+                        : unchanged.hasVersion(result.version()));
     }
 
     private Transition commitValues(

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** An operation in the form that the model executes: coordinates are document ids, and values are parsed. */
-sealed interface Step {
+sealed interface Step permits Step.Read, Step.Write, FilteredReadStep {
     Operation source();
 
     /** The versions that were current when this step took effect, if it did. */
@@ -17,7 +17,14 @@ sealed interface Step {
             int documentId, long version, @Nullable JsonNode value) {}
 
     /** A mutation of the documents from {@code documentId} up to but excluding {@code endId}. */
-    record Change(Mutation mutation, int documentId, int endId, JsonNode value) {}
+    record Change(Mutation mutation, int documentId, int endId, JsonNode value) {
+        boolean modifiesDocument(int id) {
+            return documentId <= id
+                    && id < endId
+                    && mutation.kind() != Mutation.Kind.CHECK
+                    && mutation.kind() != Mutation.Kind.GET;
+        }
+    }
 
     /** A read: every observation holds, and every document in {@code absentIds} is absent. */
     record Read(Operation.Read source, List<Observation> observations, BitSet absentIds) implements Step {
@@ -50,7 +57,7 @@ sealed interface Step {
         /** Lists the documents that receive the batch's version. */
         List<Integer> listWrittenIds() {
             return changes.stream()
-                    .filter(change -> change.mutation.kind().hasValue())
+                    .filter(change -> change.mutation.kind().storesDocument())
                     .map(Change::documentId)
                     .distinct()
                     .toList();

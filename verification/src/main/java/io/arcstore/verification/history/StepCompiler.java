@@ -24,6 +24,7 @@ final class StepCompiler {
         return switch (operation) {
             case Operation.Write write -> compileWrite(write);
             case Operation.Read read -> compileRead(read);
+            case Operation.FilteredRead read -> FilteredReadStep.compileRead(read, index);
         };
     }
 
@@ -32,12 +33,18 @@ final class StepCompiler {
         List<Observation> observations = new ArrayList<>();
         List<Change> changes = new ArrayList<>();
         for (Mutation mutation : write.mutations()) {
-            if (write.outcome() == Outcome.APPLIED && mutation.kind().hasValue() && write.version() <= 0) {
+            if (write.outcome() == Outcome.APPLIED && mutation.kind().storesDocument() && write.version() <= 0) {
                 throw new ViolationException("a write was acknowledged without a positive version", write);
             }
             int id = index.getId(mutation.coordinate());
             int endId = mutation.kind() == Mutation.Kind.DELETE_RECURSIVE ? index.findSubtreeEnd(id) : id + 1;
             String text = mutation.value();
+            Operation.Result result = write.findResult(changes.size());
+            if (result != null
+                    && mutation.kind() == Mutation.Kind.GET
+                    && changes.stream().noneMatch(change -> change.modifiesDocument(id))) {
+                observations.add(new Observation(id, result.version(), parseValue(result.value())));
+            }
             changes.add(new Change(mutation, id, endId, text == null ? MissingNode.getInstance() : parseValue(text)));
             if (canTakeEffect && mutation.ifVersion() != 0) {
                 observations.add(new Observation(id, mutation.ifVersion(), null));

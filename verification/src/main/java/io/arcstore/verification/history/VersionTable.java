@@ -156,13 +156,17 @@ final class VersionTable {
                 : operation.completedAt();
     }
 
-    /** Returns false only if the last put or patch of document {@code id} in the batch contradicts the version. */
+    /** Returns false only if the last write of document {@code id} in the batch contradicts the version. */
     private static boolean canProduce(Step.Write write, int id, Version version) {
         JsonNode observed = version.observedValue;
         for (Change change : write.changes().reversed()) {
             if (observed != null
                     && change.documentId() == id
-                    && change.mutation().kind().hasValue()) {
+                    && change.mutation().kind().storesDocument()) {
+                Mutation.Increment increment = change.mutation().increment();
+                if (increment != null) {
+                    return observed.has(increment.member());
+                }
                 return observed.equals(
                         change.mutation().kind() == Mutation.Kind.PUT
                                 ? change.value()

@@ -5,6 +5,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
+import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
@@ -17,7 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** Random moves, splits, drains and changes of the members. Each seed enables its own subset. */
+/** Random moves, splits, drains, maintenances and changes of the members. Each seed enables its own subset. */
 final class AdminWorkload {
     private static final int MAX_NODE_COUNT = 8;
 
@@ -31,6 +32,7 @@ final class AdminWorkload {
         ADD_NODE,
         REMOVE_NODE,
         SET_WEIGHT,
+        START_MAINTENANCE,
         SET_REPLICATION_FACTOR
     }
 
@@ -63,12 +65,26 @@ final class AdminWorkload {
         enableAction(Action.ADD_NODE, 0.1, 1);
         enableAction(Action.REMOVE_NODE, 0.1, 1);
         enableAction(Action.SET_WEIGHT, 0.03, 1);
+        enableAction(Action.START_MAINTENANCE, 0.1, 2);
         enableAction(Action.SET_REPLICATION_FACTOR, 0.1, 2);
 
         for (int count = actions.isEmpty() ? 0 : random.nextInt(1, 3); count > 0; count--) {
             activeLoopCount++;
             scheduleAction();
         }
+    }
+
+    /** Requests the finalization of {@code release} at random times, until it is enabled or this workload stops. */
+    void scheduleFinalization(Release release) {
+        cluster.getEnvironment().events().schedule(random.nextLong(4 * SECOND), () -> {
+            if (!isStopped && cluster.getTopology().getCluster().getVersion().enabled() < release.formatVersion()) {
+                activeLoopCount++;
+                operator.requestFinalization(release).addListener(() -> {
+                    activeLoopCount--;
+                    scheduleFinalization(release);
+                });
+            }
+        });
     }
 
     void keepRedundancy() {
@@ -151,6 +167,9 @@ final class AdminWorkload {
             case SET_REPLICATION_FACTOR ->
                 operator.callController(
                         new ControllerRequest.ChangeSettings(null, null, null, random.drawElement(replicationFactors)));
+            case START_MAINTENANCE ->
+                operator.callController(new ControllerRequest.StartMaintenance(
+                        topology.getEpoch(), random.drawElements(memberIds, 1), random.nextInt(1000, 5000)));
             case SET_WEIGHT ->
                 operator.changeMembers(
                         new ControllerRequest.SetWeight(random.drawElement(memberIds), random.nextInt(1, 4)));

@@ -15,6 +15,7 @@ import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.raft.Membership;
+import io.arcstore.storage.api.RowMarks;
 import io.arcstore.storage.api.StoreOperation.MarkDamaged;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
@@ -190,7 +191,10 @@ final class DamageInjector {
         SimulatedDocumentStore store = node.getProcess().getDisk().getStore();
         int keyPrefix = arc.extent().getKeyPrefix();
         Interval interval = drawInterval(store.getDocuments(), arc.extent());
-        if (cluster.getNodes().stream()
+        boolean damagesRows = store.getDocuments().getRowSource().getRowCount() > 0 && random.drawChance(0.3);
+        if (damagesRows) {
+            injectRowDamage(node, arc.extent(), interval);
+        } else if (cluster.getNodes().stream()
                 .noneMatch(other -> !other.equals(node) && preventsDamage(other, arc.extent(), interval))) {
             cluster.getEnvironment().coverage().increment("fault_damaged_interval");
             cluster.getEnvironment()
@@ -200,9 +204,25 @@ final class DamageInjector {
         }
     }
 
+    /** Rows are repaired only from an owner that has all of them intact. */
+    private void injectRowDamage(SimulatedNode node, Extent extent, Interval interval) {
+        if (cluster.getNodes().stream()
+                .noneMatch(other ->
+                        !other.equals(node) && (hasDamagedRows(other) || preventsDamage(other, extent, interval)))) {
+            cluster.getEnvironment().coverage().increment("fault_damaged_rows");
+            cluster.getEnvironment().trace().recordEvent("FAULT", node.getId() + " damage rows of " + interval);
+            node.getProcess().getDisk().getStore().injectRowDamage(interval);
+        }
+    }
+
+    private static boolean hasDamagedRows(SimulatedNode node) {
+        return RowMarks.listKeyPrefixes().stream().anyMatch(keyPrefix -> node.isDamaged(keyPrefix, WHOLE_KEY_PREFIX));
+    }
+
     /** A replica that is suspended cannot supply what was written after its suspension. */
     private boolean preventsDamage(SimulatedNode other, Extent extent, Interval interval) {
         return other.isDamaged(extent.getKeyPrefix(), isLimitedToMinority ? WHOLE_KEY_PREFIX : interval)
+                || (isLimitedToMinority && hasDamagedRows(other))
                 || cluster.getInspector().listReplicas(other.getId()).stream()
                         .map(ArcReplica::findMachine)
                         .anyMatch(machine ->

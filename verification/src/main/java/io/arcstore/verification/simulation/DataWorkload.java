@@ -3,6 +3,10 @@ package io.arcstore.verification.simulation;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
+import io.arcstore.model.Feature;
+import io.arcstore.model.json.FieldPredicate;
+import io.arcstore.protocol.write.WriteResult;
+import io.arcstore.routing.Operation;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
@@ -14,15 +18,21 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Random reads and writes of a few small roots, so that calls conflict. Order ids grow, which fills the stripes of a
- * split collection. Every written value is unique.
+ * split collection. Every put and patch is unique. Once the cluster has enabled change sets, there are also increments, gets and predicates.
  */
 final class DataWorkload {
     private static final int MAX_ORDER_ID = 40;
+    private static final String COUNTER_MEMBER = "count";
+
+    /** The amounts of increments rarely repeat, so a sum identifies those that it includes. */
+    private static final int MAX_COUNT = 100_000;
 
     private final SimulatedCluster cluster;
     private final RandomSource random;
@@ -36,6 +46,11 @@ final class DataWorkload {
     /** All documents together stay below the size at which a reply is truncated. */
     private int remainingPaddingBytes = 11 << 20;
 
+    private @Nullable KeyRepeater keyRepeater;
+    /** The coordinates that transactions have named. */
+    private final Set<String> transactionCoordinates = new TreeSet<>();
+
+    private double transactionProbability;
     private int valueCount;
     private int activeLoopCount;
     private boolean isStopped;
@@ -55,8 +70,17 @@ final class DataWorkload {
         return roots;
     }
 
+    int getValueCount() {
+        return valueCount;
+    }
+
     List<SimulatedClient> getClients() {
         return clients;
+    }
+
+    /** Only a run that loses no committed write may call it. */
+    void enableKeyRepetitions() {
+        keyRepeater = new KeyRepeater(random.fork(), clients);
     }
 
     void start(boolean hasShortTimeouts, boolean hasLargeDocuments) {
@@ -83,7 +107,32 @@ final class DataWorkload {
     /** Starts no further call, and waits for those in progress. */
     void stop() {
         isStopped = true;
-        cluster.waitUntil("all calls have ended", () -> activeLoopCount == 0);
+        cluster.waitUntil(
+                "all calls have ended", () -> activeLoopCount == 0 && (keyRepeater == null || keyRepeater.isIdle()));
+    }
+
+    /** Makes a share of the calls transactions across roots, once the cluster has change sets. */
+    void enableTransactions(RandomSource ownRandom) {
+        transactionProbability = ownRandom.drawElement(List.of(0.0, 0.1, 0.3, 0.6));
+    }
+
+    /** Gets all that transactions have named in a further one, which shows whether each with an unknown outcome is whole. */
+    void getTransactionDocuments() {
+        if (!transactionCoordinates.isEmpty()) {
+            cluster.createClient()
+                    .executeTransaction(
+                            transactionCoordinates.stream().map(Mutation::get).toList(), null)
+                    .awaitValue();
+        }
+    }
+
+    /** Demands that every root accepts a write which replaces all its documents. */
+    void overwriteRoots() {
+        SimulatedClient client = cluster.createClient();
+        for (String root : roots) {
+            client.write(List.of(Mutation.deleteRecursive(root), Mutation.put(root + "/profile", "{}")))
+                    .awaitValue();
+        }
     }
 
     /** Draws a coordinate of {@code root} that may hold a document. The collection of orders never does. */
@@ -113,6 +162,8 @@ final class DataWorkload {
             String root = random.drawElement(roots);
             if (isStopped) {
                 activeLoopCount--;
+            } else if (transactionProbability > 0 && usesChangeSets() && random.drawChance(transactionProbability)) {
+                sendTransaction(client);
             } else if (random.drawChance(writeProbability)) {
                 sendWrite(client, root);
             } else if (random.drawChance(0.15)) {
@@ -130,20 +181,60 @@ final class DataWorkload {
                 .limit(mutationCount)
                 .toList();
         boolean hasKey = random.drawChance(0.15);
-        Reply<Long> reply = client.write(mutations, hasKey ? "key-" + valueCount : null);
+        List<Operation> operations = client.createOperations(
+                mutations, hasKey ? "key-" + valueCount + (usesChangeSets() ? "-" + random.nextLong() : "") : null);
+        Reply<WriteResult> reply = client.executeOperations(mutations, operations);
         reply.addListener(() -> {
-            Long version = reply.findValue();
-            if (version != null) {
+            if (hasKey && keyRepeater != null) {
+                keyRepeater.repeatWrite(operations, reply);
+            }
+            WriteResult result = reply.findValue();
+            if (result != null) {
                 if (hasKey && mutationCount > 1) {
                     cluster.getEnvironment().coverage().increment("keyed_batches_committed");
                 }
-                mutations.stream()
-                        .filter(mutation -> mutation.value() != null)
-                        .forEach(mutation -> knownVersions.put(mutation.coordinate(), version));
-                readBack(random.drawElement(mutations).coordinate());
+                onCommitted(mutations, result);
             }
             scheduleCall(client);
         });
+    }
+
+    /** A transaction of gets looks at the documents that the others write most, so that it would see a part of one. */
+    private void sendTransaction(SimulatedClient client) {
+        boolean isReadOnly = random.drawChance(0.25);
+        List<Mutation> mutations = !isReadOnly && random.drawChance(0.4)
+                ? drawPurchase()
+                : Stream.generate(() -> random.drawElement(roots))
+                        .limit(random.nextInt(2, 6))
+                        .map(root -> isReadOnly
+                                ? Mutation.get(drawCounterCoordinate(root))
+                                : addCondition(drawMutation(root)))
+                        .toList();
+        mutations.forEach(mutation -> transactionCoordinates.add(mutation.coordinate()));
+        Reply<WriteResult> reply =
+                client.executeTransaction(mutations, random.drawChance(0.15) ? "key-" + random.nextLong() : null);
+        reply.addListener(() -> {
+            WriteResult result = reply.findValue();
+            if (result != null) {
+                onCommitted(mutations, result);
+            }
+            scheduleCall(client);
+        });
+    }
+
+    /** Purchases have one decider and increment the same counters, so their intents form chains. */
+    private List<Mutation> drawPurchase() {
+        return Stream.concat(
+                        roots.stream().limit(3).map(root -> drawIncrement(root + "/billing")),
+                        Stream.of(addCondition(drawMutation(random.drawElement(roots)))))
+                .toList();
+    }
+
+    private void onCommitted(List<Mutation> mutations, WriteResult result) {
+        mutations.stream()
+                .filter(mutation -> mutation.kind().storesDocument())
+                .forEach(mutation -> knownVersions.put(mutation.coordinate(), result.version()));
+        readBack(random.drawElement(mutations).coordinate());
     }
 
     /** Sometimes reads a document from any client at the moment of its acknowledgement, when a stale read is likeliest. */
@@ -172,6 +263,11 @@ final class DataWorkload {
     }
 
     private Mutation drawMutation(String root) {
+        if (usesChangeSets() && random.drawChance(0.3)) {
+            return random.drawChance(0.7)
+                    ? drawIncrement(drawCounterCoordinate(root))
+                    : Mutation.get(drawCounterCoordinate(root));
+        }
         valueCount++;
         String value = "{\"value\":" + valueCount + "}";
         int percentile = random.nextInt(100);
@@ -192,6 +288,35 @@ final class DataWorkload {
         return Mutation.check(coordinate);
     }
 
+    private boolean usesChangeSets() {
+        return cluster.getTopology().isEnabled(Feature.CHANGE_SETS);
+    }
+
+    /** Most increments go to one document of the root, so that several are pending at once. */
+    private String drawCounterCoordinate(String root) {
+        return random.drawChance(0.7) ? root + "/billing" : drawCoordinate(root);
+    }
+
+    private Mutation drawIncrement(String coordinate) {
+        return Mutation.increment(
+                coordinate,
+                new Mutation.Increment(
+                        COUNTER_MEMBER,
+                        random.nextInt(-MAX_COUNT / 2, MAX_COUNT),
+                        0,
+                        3 * MAX_COUNT,
+                        random.nextBoolean()));
+    }
+
+    private Mutation.Predicate drawPredicate() {
+        return random.drawChance(0.25)
+                ? Mutation.Predicate.DOCUMENT_EXISTS
+                : new Mutation.Predicate(
+                        COUNTER_MEMBER,
+                        random.drawElement(List.of(FieldPredicate.Operator.values())),
+                        random.nextInt(MAX_COUNT));
+    }
+
     private int drawPaddingBytes() {
         int byteCount = random.drawChance(0.05)
                 ? Math.min(remainingPaddingBytes, random.drawBoundaryBiased(300 << 10, 3 << 20))
@@ -203,6 +328,9 @@ final class DataWorkload {
     private Mutation addCondition(Mutation mutation) {
         if (mutation.kind() != Mutation.Kind.CHECK && !random.drawChance(0.15)) {
             return mutation;
+        }
+        if (usesChangeSets() && random.drawChance(0.4)) {
+            return mutation.withPredicate(drawPredicate());
         }
         Long version = knownVersions.get(mutation.coordinate());
         return version == null || random.drawChance(0.2) ? mutation.withIfAbsent() : mutation.withIfVersion(version);

@@ -140,6 +140,8 @@ final class LogLossIncident implements LossIncident {
                 switch (operation) {
                     case Operation.Write write -> write.mutations().getFirst().coordinate();
                     case Operation.Read read -> read.subrings().getFirst().coordinate();
+                    case Operation.FilteredRead read ->
+                        read.results().getFirst().query().subring().coordinate();
                 }));
         history.addAll(recoveredPuts);
         history.addAll(laterOperations);
@@ -211,14 +213,22 @@ final class LogLossIncident implements LossIncident {
                 .isEmpty();
     }
 
-    /** Patches only append members, so the text of the put remains up to its closing brace. */
+    /** Patches and increments only append members, so the text of the put remains up to its closing brace. */
     private void checkWasWritten(ObservedDocument document) {
         if (streamPossibleMutations(0)
-                .noneMatch(mutation -> mutation.kind() == Mutation.Kind.PUT
-                        && mutation.coordinate().equals(document.coordinate())
-                        && document.value().replaceFirst(",.*", "}").equals(mutation.value()))) {
+                .filter(mutation -> mutation.coordinate().equals(document.coordinate()))
+                .noneMatch(mutation -> canCreateValue(mutation, document.value()))) {
             throw new AssertionError("no successful put has written the recovered " + document);
         }
+    }
+
+    private static boolean canCreateValue(Mutation mutation, String value) {
+        Mutation.Increment increment = mutation.increment();
+        return increment == null
+                ? mutation.kind() == Mutation.Kind.PUT
+                        && (value.equals(mutation.value())
+                                || value.replaceFirst(",.*", "}").equals(mutation.value()))
+                : increment.createsDocument() && value.startsWith("{\"" + increment.member() + "\":");
     }
 
     /** It skips a put whose absence a delete could explain. */

@@ -8,6 +8,7 @@ import io.arcstore.model.Position;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
+import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.raft.RaftLog;
@@ -125,12 +126,15 @@ public final class SavedDocumentsCheck {
         long appliedIndex = machine == null ? log.getBaseIndex() : machine.getAppliedIndex();
         for (long index = appliedIndex + 1; index <= log.getCommitIndex(); index++) {
             byte[] command = log.getEntry(index).command();
-            if (command.length > 0 && Command.CODEC.decode(command) instanceof Command.ApplyWrite apply) {
-                apply.write().mutations().stream()
-                        .filter(mutation ->
-                                mutation.json().length > 0 && intervals.findContaining(mutation.position()) != null)
-                        .forEach(mutation -> readableCopies.add(new Copy(node, mutation.position(), mutation.json())));
-            }
+            List<Mutation> mutations = switch (command.length == 0 ? null : Command.CODEC.decode(command)) {
+                case Command.ApplyWrite apply -> apply.write().mutations();
+                case Command.ApplyChangeSet apply -> apply.changeSet().listMutations();
+                case null, default -> List.of();
+            };
+            mutations.stream()
+                    .filter(mutation ->
+                            mutation.json().length > 0 && intervals.findContaining(mutation.position()) != null)
+                    .forEach(mutation -> readableCopies.add(new Copy(node, mutation.position(), mutation.json())));
         }
     }
 }

@@ -1,12 +1,14 @@
 package io.arcstore.verification.simulation;
 
 import io.arcstore.verification.simulation.environment.Coverage;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,6 +36,21 @@ public final class SimulatorCommand implements Callable<Integer> {
             description = "Damage the tables or the logs of all owners, accept the loss, and continue.")
     private boolean acceptsLoss;
 
+    @Option(names = "--power-cut", description = "Cut the power of all nodes, and leave owners of the controller down.")
+    private boolean cutsPower;
+
+    @Option(
+            names = "--change-sets",
+            description =
+                    "When the cluster enables change sets: ${COMPLETION-CANDIDATES}. Default: chosen by the seed.")
+    private @Nullable ChangeSetRollout rollout;
+
+    @Option(names = "--expiry", description = "Give expiry times to a share of the writes.")
+    private boolean usesExpiry;
+
+    @Option(names = "--archive", description = "Check the snapshots and changes that an archive would read.")
+    private boolean samplesArchive;
+
     @Option(names = "--trace", description = "Print every message and fault.")
     private boolean isTracing;
 
@@ -52,6 +69,19 @@ public final class SimulatorCommand implements Callable<Integer> {
                     "Instead of running seeds, measure the p50 and p99 of a split root in ms, beside slow and lost leaders.")
     private boolean measuresSplitRoot;
 
+    @Option(
+            names = "--checkout-mix",
+            paramLabel = "MICROSECONDS",
+            split = ",",
+            description =
+                    "Instead of running seeds, measure a split root with 5,000 checkouts per second at each of these round trips.")
+    private List<Long> checkoutMixRoundTripMicros = List.of();
+
+    @Option(
+            names = "--noisy",
+            description = "With --checkout-mix: slow syncs, late messages, and hosts that stall their nodes.")
+    private boolean isNoisy;
+
     @Option(names = "--help", usageHelp = true, description = "Print this help.")
     boolean isHelpRequested;
 
@@ -61,7 +91,9 @@ public final class SimulatorCommand implements Callable<Integer> {
     private long traceHashSum;
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new SimulatorCommand()).execute(arguments));
+        System.exit(new CommandLine(new SimulatorCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(arguments));
     }
 
     @Override
@@ -69,6 +101,12 @@ public final class SimulatorCommand implements Callable<Integer> {
         if (scaleNodeCount > 0) {
             new ScaleMeasurement(firstSeed, scaleNodeCount, System.out::println, isTracing ? System.out::println : null)
                     .runPhases();
+            return 0;
+        }
+        if (!checkoutMixRoundTripMicros.isEmpty()) {
+            checkoutMixRoundTripMicros.parallelStream()
+                    .map(micros -> new CheckoutMixMeasurement(firstSeed, isNoisy).measureLatencies(micros))
+                    .forEachOrdered(System.out::println);
             return 0;
         }
         if (measuresSplitRoot) {
@@ -98,9 +136,19 @@ public final class SimulatorCommand implements Callable<Integer> {
 
     private SimulationResult runSeed(long seed) {
         Consumer<String> traceOutput = isTracing ? System.out::println : null;
+        ChangeSetRollout seedRollout = rollout == null ? ChangeSetRollout.chooseForSeed(seed) : rollout;
+        if (usesExpiry) {
+            return Simulation.runExpirySeed(seed, traceOutput);
+        }
+        if (samplesArchive) {
+            return Simulation.runArchiveSeed(seed, traceOutput);
+        }
+        if (cutsPower) {
+            return PowerCutSimulation.runSeed(seed, seedRollout, traceOutput);
+        }
         return acceptsLoss
-                ? LossSimulation.runSeed(seed, traceOutput)
-                : Simulation.runSeed(seed, UnaryOperator.identity(), traceOutput);
+                ? LossSimulation.runSeed(seed, seedRollout, traceOutput)
+                : Simulation.runSeed(seed, seedRollout, UnaryOperator.identity(), traceOutput);
     }
 
     private synchronized void reportResult(SimulationResult result) {

@@ -1,5 +1,6 @@
 package io.arcstore.verification.simulation;
 
+import static io.arcstore.verification.simulation.LatencySamples.formatPercentiles;
 import static io.arcstore.verification.simulation.environment.EventQueue.MICROSECOND;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
@@ -156,6 +157,7 @@ final class SplitRootMeasurement {
 
     private void measurePhase(String name, Runnable phase) {
         List.of(sellerPageNanos, orderNanos, otherPageNanos, otherWriteNanos).forEach(List::clear);
+        environment.events().renewEventLimit();
         long electionCount = countElections();
         phase.run();
         output.accept(String.format(
@@ -179,15 +181,5 @@ final class SplitRootMeasurement {
                 .filter(counter -> counter.name().equals("leaderships_gained"))
                 .mapToLong(CounterValue::value)
                 .sum();
-    }
-
-    /** Returns the p50 and the p99 in milliseconds. */
-    private static String formatPercentiles(List<Long> latenciesNanos) {
-        latenciesNanos.sort(null);
-        return String.format(
-                Locale.ROOT,
-                "%.1f / %5.1f",
-                (double) latenciesNanos.get(latenciesNanos.size() / 2) / MILLISECOND,
-                (double) latenciesNanos.get(latenciesNanos.size() * 99 / 100) / MILLISECOND);
     }
 }

@@ -7,11 +7,13 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.RootDepths;
+import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.raft.RaftLog;
 import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.Operation;
@@ -32,6 +34,7 @@ import java.util.stream.Stream;
 final class TableLossIncident implements LossIncident {
     private static final int RECENT_MUTATION_COUNT = 3;
     private static final int MAX_RETAINED_LOG_BYTES = 1 << 18;
+    private static final int MAX_OVERFLOWED_TRANSFERS = 5;
     private static final Request SALVAGE = new ScrubRequest.RepairDamage(/* acceptsLoss= */ true);
 
     private final SimulatedCluster cluster;
@@ -40,6 +43,7 @@ final class TableLossIncident implements LossIncident {
     private final boolean allowsLoad;
     private final IntervalSet damagedIntervals = new IntervalSet();
     private final IntervalSet reportedIntervals = new IntervalSet();
+    private final Set<Long> overflowedTransferIds = new TreeSet<>();
 
     TableLossIncident(SimulatedCluster cluster, DataWorkload data, RandomSource random) {
         this.cluster = cluster;
@@ -93,7 +97,11 @@ final class TableLossIncident implements LossIncident {
         callNodes(new ScrubRequest.VerifyFiles());
         salvageUnderFaults();
         callNodes(new ScrubRequest.VerifyFiles());
+        cluster.getNetwork().addObserver(this::recordOverflowedTransfer);
         cluster.awaitNoProblem(() -> {
+            if (overflowedTransferIds.size() > MAX_OVERFLOWED_TRANSFERS) {
+                data.stop();
+            }
             callNodes(SALVAGE);
             cluster.runFor(SECOND);
             boolean hasDamage = cluster.getNodeIds().stream()
@@ -130,6 +138,21 @@ final class TableLossIncident implements LossIncident {
         faults.healCluster();
     }
 
+    /**
+     * Records a snapshot transfer during which more entries were committed than {@code retainedLogBytes} can index, even if all are
+     * spilled. Such a transfer is repeated for as long as the load lasts. The documented limit is a million entries at 512 MiB,
+     * but a seed can draw a budget for three.
+     */
+    private void recordOverflowedTransfer(Envelope envelope) {
+        if (envelope.message() instanceof PeerMessage.SnapshotChunk chunk) {
+            ArcReplica source = cluster.getInspector().findReplica(envelope.senderId(), chunk.arcId());
+            long entryCount = source == null ? 0 : source.getRaft().getLog().getCommitIndex() - chunk.snapshotIndex();
+            if (entryCount * RaftLog.SPILLED_ENTRY_BYTES > cluster.getRetainedLogBytes()) {
+                overflowedTransferIds.add(chunk.transferId());
+            }
+        }
+    }
+
     /** Under load, the history gets a delete with an unknown outcome for each coordinate, since the replay can put it again. */
     private void observeReport(Envelope envelope) {
         if (!(envelope.message() instanceof PeerMessage.Call call
@@ -160,7 +183,7 @@ final class TableLossIncident implements LossIncident {
         return cluster.getHistory().getOperations().stream()
                 .flatMap(operation ->
                         operation instanceof Operation.Write write ? write.mutations().stream() : Stream.empty())
-                .filter(mutation -> mutation.kind() == Mutation.Kind.PUT)
+                .filter(mutation -> mutation.kind() == Mutation.Kind.PUT || mutation.kind() == Mutation.Kind.INCREMENT)
                 .map(Mutation::coordinate)
                 .filter(coordinate ->
                         intervals.findContaining(cluster.getInspector().getPosition(coordinate)) != null)

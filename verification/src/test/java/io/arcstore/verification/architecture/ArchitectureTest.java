@@ -22,6 +22,7 @@ class ArchitectureTest {
             "controller",
             "node",
             "storage",
+            "archive",
             "client",
             "server",
             "bench",
@@ -89,11 +90,12 @@ class ArchitectureTest {
         layers = layers.whereLayer("storage.api").mayOnlyAccessLayers("model", "protocol");
         layers = layers.whereLayer("controller").mayOnlyAccessLayers("model", "protocol");
         layers = layers.whereLayer("storage").mayOnlyAccessLayers("model", "protocol", "storage.api");
+        layers = layers.whereLayer("archive").mayOnlyAccessLayers("model", "protocol", "storage");
         layers = layers.whereLayer("client").mayOnlyAccessLayers("model", "raft", "protocol", "routing");
         layers = layers.whereLayer("bench").mayOnlyAccessLayers("model", "protocol", "routing", "client");
         layers = layers.whereLayer("server")
                 .mayOnlyAccessLayers(
-                        "model", "raft", "protocol", "routing", "node", "storage.api", "storage", "client");
+                        "model", "raft", "protocol", "routing", "node", "storage.api", "storage", "archive", "client");
         layers = layers.whereLayer("verification").mayNotBeAccessedByAnyLayer();
         layers.ensureAllClassesAreContainedInArchitecture().check(MAIN_CLASSES);
     }

@@ -25,15 +25,23 @@ import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
 import io.arcstore.model.planner.InitialPlacement;
+import io.arcstore.protocol.ArchiveLag;
+import io.arcstore.protocol.CallReport;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.CounterValue;
+import io.arcstore.protocol.FeedLag;
+import io.arcstore.protocol.LatencyHistogram;
+import io.arcstore.protocol.NodeDelays;
+import io.arcstore.protocol.NodeTelemetry;
 import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.TrafficPeriod;
 import io.arcstore.routing.Document;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,13 +50,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** A client of no real cluster: 260 nodes under drain, with one unreachable, one on an old epoch, and arcs in motion. */
+/** A client of no real cluster: 260 nodes under drain, with one unreachable, one on an old epoch, a slow one, and arcs in motion. */
 final class SyntheticCluster implements InvocationHandler {
     static final int NODE_COUNT = 260;
     static final String UNREACHABLE_NODE = "n41";
     static final String STALE_NODE = "n187";
+    static final String SLOW_NODE = "n78";
     static final String GIANT_ROOT = "sellers/7";
 
+    private static final String READ_ROOT = "products/" + "limited-edition-".repeat(3) + "sneaker-042";
     private static final long EPOCH = 412;
     private static final long ARC_BYTES = 700 << 20;
     private static final int GIANT_PARTITION_COUNT = 4;
@@ -63,15 +73,15 @@ final class SyntheticCluster implements InvocationHandler {
                 .mapToObj(number -> new Member(
                         "n" + number, "node" + number + ":7401", "z" + (1 + (number - 1) % 4), "m" + number, 1, false))
                 .toList();
-        List<Placement> placements =
-                InitialPlacement.create("test", ClusterSettings.DEFAULT, members).placements().stream()
-                        .map(SyntheticCluster::modifyPlacement)
-                        .toList();
         List<String> drainedIds = members.stream()
                 .filter(member -> member.zone().equals("z1"))
                 .map(Member::id)
                 .limit(60)
                 .toList();
+        List<Placement> placements =
+                InitialPlacement.create("test", ClusterSettings.DEFAULT, members).placements().stream()
+                        .map(placement -> modifyPlacement(placement, drainedIds))
+                        .toList();
         List<Member> renamed = members.stream()
                 .map(member -> new Member(
                         member.id(), member.address(), zonePrefix + member.zone(), member.machine(), 1, false))
@@ -106,7 +116,7 @@ final class SyntheticCluster implements InvocationHandler {
                 });
     }
 
-    private static Placement modifyPlacement(Placement placement) {
+    private static Placement modifyPlacement(Placement placement, List<String> drainedIds) {
         Arc arc = placement.arc();
         if (isGiantPartition(arc)) {
             Interval interval = new Interval(encodeOrder(arc.id()), encodeOrder(arc.id() + 1));
@@ -116,7 +126,9 @@ final class SyntheticCluster implements InvocationHandler {
         List<String> targets = List.of(arc.owners().get(0), arc.owners().get(1), receiver);
         Move move =
                 arc.id() % 801 == 100 && !arc.owners().contains(receiver) ? new Move(EPOCH, targets, targets) : null;
-        return new Placement(EPOCH, arc, placement.preferredLeader(), Fence.NONE, move, null);
+        boolean isFenced = arc.id() != Arc.CONTROLLER_ID && !Collections.disjoint(arc.owners(), drainedIds);
+        Fence fence = isFenced ? new Fence(EPOCH, true) : Fence.NONE;
+        return new Placement(EPOCH, arc.withFence(fence), placement.preferredLeader(), fence, move, null);
     }
 
     private ClusterStatus createStatus(long sampleNumber) {
@@ -183,7 +195,45 @@ final class SyntheticCluster implements InvocationHandler {
                 member.id().equals(UNREACHABLE_NODE)
                         ? null
                         : new Response.NodeStatus(
-                                member.id(), "test", epoch, 0, counters, replicas, Release.CURRENT, 0, null, null));
+                                        member.id(),
+                                        "test",
+                                        epoch,
+                                        0,
+                                        counters,
+                                        replicas,
+                                        Release.CURRENT,
+                                        0,
+                                        null,
+                                        null)
+                                .withMeasurements(counters, createTelemetry(member)));
+    }
+
+    /** The tail of the pages rose above the budget two minutes ago, for half a minute. */
+    private static NodeTelemetry createTelemetry(Member member) {
+        List<TrafficPeriod> periods = IntStream.range(0, 30)
+                .mapToObj(age -> {
+                    boolean isLate = age >= 11 && age < 14;
+                    LatencyHistogram pages =
+                            createHistogram(4000 + 40L * (age * age % 11), 1, isLate ? 40 : 4 + age % 2);
+                    LatencyHistogram writes = createHistogram(900 + 20L * (age % 4), 5, isLate ? 90 : 11);
+                    return new TrafficPeriod(10_000, pages, writes, isLate ? 2 : 0, new CallReport(pages, writes, 0));
+                })
+                .toList();
+        return new NodeTelemetry(
+                periods,
+                new NodeDelays(false, member.id().equals(SLOW_NODE) ? 60_000 : 1000, 2000, List.of()),
+                List.of(new NodeTelemetry.ReadRoot(
+                        PositionCodec.encode(Coordinate.parse(READ_ROOT), RootDepths.DEFAULT), 7)),
+                List.of(new FeedLag("search", 0, 2, 86_400)),
+                /* hasArchive= */ true,
+                new ArchiveLag(3, 3600L, false));
+    }
+
+    private static LatencyHistogram createHistogram(long count, long medianMillis, long tailMillis) {
+        long[] counts = new long[LatencyHistogram.BUCKET_COUNT];
+        counts[LatencyHistogram.findBucket(medianMillis * 1_000_000)] = count;
+        counts[LatencyHistogram.findBucket(tailMillis * 1_000_000)] = count / 25;
+        return LatencyHistogram.copyOf(counts, 0);
     }
 
     private static boolean isGiantPartition(Arc arc) {

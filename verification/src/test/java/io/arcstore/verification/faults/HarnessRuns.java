@@ -1,6 +1,6 @@
 package io.arcstore.verification.faults;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.arcstore.cli.PortRange;
 import java.io.ByteArrayOutputStream;
@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine;
@@ -15,7 +16,14 @@ import picocli.CommandLine;
 /** Short runs on real processes. They need no privileges, so they have no network faults and no full disks. */
 final class HarnessRuns {
     private static final List<Promise> PROMISES_OF_EVERY_RUN = List.of(
-            Promise.HISTORY, Promise.DURABILITY, Promise.STABILITY, Promise.REPAIR, Promise.CURSORS, Promise.PROGRESS);
+            Promise.HISTORY,
+            Promise.DURABILITY,
+            Promise.TRANSACTIONS,
+            Promise.ATOMICITY,
+            Promise.STABILITY,
+            Promise.REPAIR,
+            Promise.CURSORS,
+            Promise.PROGRESS);
 
     private HarnessRuns() {}
 
@@ -36,14 +44,24 @@ final class HarnessRuns {
                     "--nodes=4",
                     "--rate=500");
             exitCode = new CommandLine(new FaultHarness(findings))
+                    .setExecutionExceptionHandler((failure, _, _) -> {
+                        throw new AssertionError(failure + "\n" + log.toString(StandardCharsets.UTF_8), failure);
+                    })
                     .execute(Stream.concat(clusterOptions.stream(), options.stream())
                             .toArray(String[]::new));
         }
 
-        String report = log.toString(StandardCharsets.UTF_8);
-        assertThat(exitCode).as(report).isZero();
-        assertThat(Stream.concat(PROMISES_OF_EVERY_RUN.stream(), Stream.of(furtherPromises)))
-                .as(report)
-                .allMatch(promise -> findings.getVerdict(promise) == Findings.Verdict.PASSED);
+        List<String> problems = new ArrayList<>(findings.listViolations());
+        Stream.concat(PROMISES_OF_EVERY_RUN.stream(), Stream.of(furtherPromises))
+                .filter(promise -> findings.getVerdict(promise) != Findings.Verdict.PASSED)
+                .forEach(promise -> problems.add(promise.getLabel() + " is " + findings.getVerdict(promise)));
+        if (exitCode != 0) {
+            problems.add("the harness exited with " + exitCode);
+        }
+        if (!problems.isEmpty()) {
+            // The summary of the CI has only the first lines of a failure, and the first 240 characters of each.
+            fail(String.join("\n", problems).replaceAll("(.{200})(?=.)", "$1\n") + "\n"
+                    + log.toString(StandardCharsets.UTF_8));
+        }
     }
 }

@@ -41,6 +41,7 @@ final class BruteForceChecker {
     private boolean canFinishAfter(
             Operation operation, List<Operation> rest, ReferenceStore store, Map<String, Long> lastVersions) {
         return switch (operation) {
+            case Operation.FilteredRead read -> throw new IllegalArgumentException("unsupported: " + read);
             case Operation.Read read ->
                 store.readSubrings(read.subrings()).equals(read.results()) && canFinish(rest, store, lastVersions);
             case Operation.Write write ->

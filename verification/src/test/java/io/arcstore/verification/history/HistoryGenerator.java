@@ -66,6 +66,7 @@ final class HistoryGenerator {
                                 write.mutations(),
                                 OUTCOMES.get(random.nextInt(OUTCOMES.size())),
                                 Math.max(1, write.version() + random.nextInt(-1, 2)));
+                    case Operation.FilteredRead read -> read;
                     case Operation.Read read -> {
                         // The same result at another time: too old or too new.
                         Operation other =

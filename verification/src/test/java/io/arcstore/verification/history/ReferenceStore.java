@@ -53,6 +53,7 @@ final class ReferenceStore {
                 case DELETE -> next.remove(key);
                 case DELETE_RECURSIVE -> next.subMap(key, key + "~").clear();
                 case CHECK -> {}
+                case INCREMENT, GET -> throw new IllegalArgumentException("the generator draws no " + mutation.kind());
             }
         }
         if (failures.isEmpty()) {

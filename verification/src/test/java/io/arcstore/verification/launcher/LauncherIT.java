@@ -67,6 +67,17 @@ class LauncherIT {
     }
 
     @Test
+    void collectorOfTheEnvironmentReplacesThatOfAServer() throws Exception {
+        for (String variable : List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")) {
+            for (String command : List.of("node run", "node run --memory 512m", "gateway run")) {
+                Result result = runShell(variable + "=-XX:+UseG1GC \"$ROOT/arcstore\" " + command + " --help");
+
+                assertThat(result.exitCode()).as("%s", result).isZero();
+            }
+        }
+    }
+
+    @Test
     void anOlderJdkInJavaHomeIsSkipped() throws Exception {
         assertPrintsOnlyHelp(runShell("""
                 mkdir -p jdk/bin

@@ -5,7 +5,6 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
@@ -13,7 +12,6 @@ import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
-import io.arcstore.verification.simulation.environment.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,21 +22,25 @@ class DistantNodesReadTest {
     private static final String ROOT = "sellers/1";
     private static final List<String> PARTITIONS = List.of(ROOT + "/a", ROOT + "/b", ROOT + "/c");
 
-    private final SimulatedCluster cluster =
-            SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(4, 2));
+    /** About one read in 50 fails, so a single seed can pass by chance. */
+    private static final int SEED_COUNT = 8;
 
     @Test
     void readsSucceedBetweenNearNodes() {
-        assertThat(listReadErrors(5 * MILLISECOND)).isEmpty();
+        assertThat(listReadErrors(1, 5 * MILLISECOND)).isEmpty();
     }
 
     @Test
-    @ExpectedFailure("errors of the reads.*UNAVAILABLE")
     void readsSucceedBetweenDistantNodes() {
-        assertThat(listReadErrors(75 * MILLISECOND)).as("errors of the reads").isEmpty();
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            assertThat(listReadErrors(seed, 75 * MILLISECOND))
+                    .as("errors of the reads with seed %d", seed)
+                    .isEmpty();
+        }
     }
 
-    private List<ErrorCode> listReadErrors(long delayNanos) {
+    private static List<ErrorCode> listReadErrors(long seed, long delayNanos) {
+        SimulatedCluster cluster = WritePath.startCluster(seed, ClusterConfig.of(4, 2));
         for (String partition : PARTITIONS.subList(1, PARTITIONS.size())) {
             cluster.getOperator().requestRangeSplit(partition).awaitValue();
             cluster.awaitHealthy();

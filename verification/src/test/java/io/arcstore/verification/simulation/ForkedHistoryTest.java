@@ -82,6 +82,86 @@ class ForkedHistoryTest {
     }
 
     @Test
+    void reportOfALaterEpochSurvivesRebootsUntilAnOverride() {
+        Request report = createReportOfHistoryAfterCopy();
+        restoreOldDisks();
+        sendFromOperator(report);
+
+        assertUnavailableAfterRebootsOfOldNodes();
+
+        SimulatedClient client = cluster.createClient();
+        client.get(PROFILE).awaitCompletion();
+        callEveryNode(client, new Request.DeclareNodesLost(List.of()));
+        assertThat(client.awaitJson(PROFILE)).isEqualTo("\"old\"");
+        cutPowerOfOldNodes();
+        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).start());
+        cluster.runFor(30 * SECOND);
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"old\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forkRemembersTheValidHistoryAfterReboots(boolean isReportedByClient) {
+        Request report = createReportOfHistoryAfterCopy();
+        restoreOldDisks();
+        cluster.runFor(30 * SECOND);
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"old\"");
+        if (isReportedByClient) {
+            sendFromOperator(report);
+        } else {
+            setNewNodesPaused(false);
+            cluster.runFor(30 * SECOND);
+            setNewNodesPaused(true);
+        }
+
+        assertUnavailableAfterRebootsOfOldNodes();
+    }
+
+    @Test
+    void reportToAMemberThatMissedTheRecoveryStopsTheFork() {
+        moveArc(1, OLD_NODES);
+        cluster.runFor(60 * SECOND);
+        cluster.getNodes().forEach(node -> oldDisks.put(node.getId(), node.copyDisk()));
+        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+        Request report = new Request.ReportHistory(
+                cluster.getTopology().getClusterId(), cluster.getTopology().getHistory());
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(node -> node.restoreDisk(oldDisks.get(node.getId())));
+        SimulatedNode informed = cluster.getNode("n6");
+        informed.start();
+        sendFromOperator(report);
+        informed.cutPower();
+        OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).start());
+        cluster.runFor(30 * SECOND);
+        SimulatedClient forked = cluster.createClient();
+        forked.awaitJson(PROFILE);
+
+        informed.start();
+        cluster.runFor(30 * SECOND);
+
+        assertThat(forked.get(PROFILE).awaitCompletion().findErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void proofAgainstAForkSurvivesARebootBeforeTheControllerRecordsIt() {
+        Topology topology = cluster.getTopology();
+        History fork = new History(2, List.of(new History.Recovery(2, 1, 1, 1, false)));
+        cutPowerOfOldNodes();
+        cluster.getOperator()
+                .callNode(
+                        "n4", new Request.ReportHistory(topology.getClusterId(), fork, null, /* isSuperseded= */ true))
+                .awaitValue()
+                .requireType(Response.Done.class);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        cluster.getNodes().forEach(SimulatedNode::start);
+        cluster.awaitHealthy();
+
+        sendFromOperator(new Request.ReportHistory(topology.getClusterId(), fork));
+
+        assertThat(cluster.createClient().awaitJson(PROFILE)).isEqualTo("\"new\"");
+    }
+
+    @Test
     void epochInTheWatermarkPreventsTheRecoveryAlsoAfterARestartAndAReboot() {
         moveArc(Arc.CONTROLLER_ID, NEW_NODES);
         setNewNodesPaused(true);
@@ -361,6 +441,30 @@ class ForkedHistoryTest {
         callEveryNode(client, new Request.DeclareNodesLost(List.of()));
         cluster.awaitHealthy();
         assertThat(cluster.getNodeIds()).allMatch(this::isReady);
+    }
+
+    /** Continues the valid history on the new nodes, and then makes all nodes unreachable. */
+    private Request createReportOfHistoryAfterCopy() {
+        moveArc(Arc.CONTROLLER_ID, NEW_NODES);
+        Topology valid = cluster.getTopology();
+        setNewNodesPaused(true);
+        cutPowerOfOldNodes();
+        return new Request.ReportHistory(valid.getClusterId(), valid.getHistory());
+    }
+
+    private void assertUnavailableAfterRebootsOfOldNodes() {
+        for (int count = 0; count < 2; count++) {
+            cutPowerOfOldNodes();
+            OLD_NODES.forEach(nodeId -> cluster.getNode(nodeId).start());
+            cluster.runFor(30 * SECOND);
+            assertThat(cluster.createClient().get(PROFILE).awaitCompletion().findErrorCode())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    private void sendFromOperator(Request request) {
+        cluster.getNodeIds().forEach(nodeId -> cluster.getOperator().callNode(nodeId, request));
+        cluster.runFor(2 * SECOND);
     }
 
     private boolean isReady(String nodeId) {

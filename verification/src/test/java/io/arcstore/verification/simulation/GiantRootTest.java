@@ -23,7 +23,6 @@ import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
-import io.arcstore.verification.simulation.environment.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -40,8 +39,7 @@ class GiantRootTest {
     private static final String ORDERS = SELLER + "/orders";
     private static final int STEADY_WRITES_PER_SECOND = 300;
 
-    private final SimulatedCluster cluster =
-            SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(12, 12));
+    private final SimulatedCluster cluster = WritePath.startCluster(1, ClusterConfig.of(12, 12));
     private final ClusterChecker checker = ClusterChecker.attachTo(cluster);
     private final SimulatedClient client = cluster.createClient();
     private final Random random = new Random(1);
@@ -100,10 +98,24 @@ class GiantRootTest {
     }
 
     @Test
+    @LegacyWritePath
     void oneHotDocumentIsRankedButNeverSplit() {
         writeBatches(() -> ORDERS + "/" + nextId++, 1);
 
         writeBatches(() -> ORDERS + "/500", 25);
+
+        assertThat(cluster.getTopology().getPlacements()).hasSize(13);
+        assertThat(rankRoots().hottest()).singleElement().satisfies(hot -> {
+            assertThat(PositionCodec.decode(hot.root())).hasToString(SELLER);
+            assertThat(hot.writesPerSecond()).isBetween(3500.0, 4500.0);
+        });
+    }
+
+    /** A change set has one change for each document, so only separate requests make one hot. */
+    @Test
+    void documentThatSeparateWritesMakeHotIsRankedButNeverSplit() {
+        writeBatches(() -> ORDERS + "/" + nextId++, 1);
+        sendWrites(() -> ORDERS + "/500", 1, 4000, 25);
 
         assertThat(cluster.getTopology().getPlacements()).hasSize(13);
         assertThat(rankRoots().hottest()).singleElement().satisfies(hot -> {

@@ -18,7 +18,6 @@ import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
-import io.arcstore.verification.simulation.environment.Environment;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.ArrayList;
@@ -43,7 +42,7 @@ class IdempotencyKeyTest {
     private SimulatedCluster cluster = startCluster(MAX_DEDUPLICATION_ENTRIES);
     private final SimulatedClient client = cluster.createClient();
 
-    @Test
+    @OnBothWritePaths
     void keyOutlivesOtherWritesAMoveARestartAndTenMinutes() {
         Object version = writeBatch("key", "1");
         cluster.runFor(TimeUnit.SECONDS.toNanos(590));
@@ -59,7 +58,7 @@ class IdempotencyKeyTest {
         assertThat(client.awaitJson(FIRST)).isEqualTo("2");
     }
 
-    @Test
+    @OnBothWritePaths
     void keyOfAWriteThatCommitsAfterAnOutageLastsTenMinutesFromTheCommit() {
         client.put(FIRST, "0").awaitValue();
         String leaderId = cluster.getInspector().findLeader(1);
@@ -95,7 +94,7 @@ class IdempotencyKeyTest {
         assertThat(writeBatch("key", "3")).isInstanceOf(Long.class);
     }
 
-    @Test
+    @OnBothWritePaths
     void partitionOfTheFirstOperationRefusesAnotherRequestWithTheKeyOfACrossArcBatch() {
         splitAt("sellers/1/orders/5");
         splitAt("sellers/1/orders/50");
@@ -112,6 +111,7 @@ class IdempotencyKeyTest {
     /** The first operation lies in a participant with the boundary 5, and in the coordinator arc with 20. */
     @ParameterizedTest
     @ValueSource(ints = {5, 20})
+    @LegacyWritePath
     void crossArcBatchIsRefusedIfAnotherRequestTakesItsKeyBeforeItIsPrepared(int boundary) {
         splitAt("sellers/1/orders/" + boundary);
         splitAt("sellers/1/orders/50");
@@ -133,6 +133,7 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    @LegacyWritePath
     void laterBatchOfAGroupIsRefusedIfAPutTakesItsKey() {
         splitAt("sellers/1/orders/50");
         cluster.getOperator()
@@ -165,7 +166,7 @@ class IdempotencyKeyTest {
     }
 
     /** The batch goes to the arc of its first operation, and then needs a current low watermark of the coordinator arc. */
-    @Test
+    @OnBothWritePaths
     void crossArcBatchSucceedsThroughAFailoverOfACoordinatorArcThatHasEvictedResults() {
         splitAt("sellers/1/orders/5");
         cluster.getOperator()
@@ -183,7 +184,7 @@ class IdempotencyKeyTest {
     }
 
     /** A crash during a split can leave them. They must not join the results of a later snapshot of that arc. */
-    @Test
+    @OnBothWritePaths
     void startDeletesTheStoredResultsOfAnArcWithoutAState() {
         byte[] chunkKey = MetadataKind.WRITE_RESULTS.createKey(2, 20);
         getStore("n1").write(List.of(new StoreOperation.PutMetadata(chunkKey, new byte[16])), () -> {});
@@ -197,7 +198,7 @@ class IdempotencyKeyTest {
         assertThat(listMetadataKeysAtStart("n1")).isNotEmpty().doesNotContain(chunkKey);
     }
 
-    @Test
+    @OnBothWritePaths
     void batchThatASplitSpreadsOverArcsIsNotAppliedAgain() {
         splitAt("sellers/1/orders/5");
         Object singleArcVersion = writeBatch("single-arc", "1");
@@ -210,7 +211,7 @@ class IdempotencyKeyTest {
         assertThat(client.awaitJson(SECOND)).isEqualTo("3");
     }
 
-    @Test
+    @OnBothWritePaths
     void concurrentCrossArcRetriesShareOneVersion() {
         splitAt("sellers/1/orders/50");
         List<CompletableFuture<Object>> results = IntStream.range(0, 20)
@@ -221,7 +222,7 @@ class IdempotencyKeyTest {
                 .hasOnlyElementsOfType(Long.class);
     }
 
-    @Test
+    @OnBothWritePaths
     void concurrentCrossArcBatchesThatReuseAKeyAreRefused() {
         splitAt("sellers/1/orders/50");
 
@@ -233,6 +234,7 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    @LegacyWritePath
     void repeatedKeysDoNotDivideAGroup() {
         splitAt("sellers/1/orders/50");
 
@@ -248,7 +250,7 @@ class IdempotencyKeyTest {
                 .isEqualTo(2);
     }
 
-    @Test
+    @OnBothWritePaths
     void refusedWriteDoesNotUseUpItsKey() {
         cluster.getOperator().awaitDrain(cluster.getNodeIds());
         assertThat(writeBatch("key", "1")).isEqualTo(ErrorCode.DRAINING);
@@ -258,6 +260,7 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    @LegacyWritePath
     void fullArcRefusesNewKeysUntilOldOnesExpire() {
         List<Object> results = IntStream.range(0, 100)
                 .mapToObj(index -> writeBatch("key" + index, "1"))
@@ -272,6 +275,7 @@ class IdempotencyKeyTest {
 
     /** The budget holds 50 keys, and each of the 8 arcs inherits 30. */
     @Test
+    @LegacyWritePath
     void keysThatArcsInheritCountOnceAfterASplitARestartAndMoves() {
         List<Object> versions = IntStream.range(0, 30)
                 .mapToObj(index -> writeBatch("key" + index, "1"))
@@ -299,6 +303,7 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    @LegacyWritePath
     void rootThatExhaustsTheKeysOfItsArcLeavesKeysForOtherRoots() {
         cluster = startCluster(MAX_DEDUPLICATION_ENTRIES, /* keyBudgetBytes= */ 64_000);
 
@@ -316,6 +321,7 @@ class IdempotencyKeyTest {
 
     /** A failed condition ends a group. Its later writes are proposed again, after the earlier ones have taken the last keys. */
     @Test
+    @LegacyWritePath
     void crossArcWriteThatWasProposedIsNotRefusedForItsKey() {
         // With fewer results than concurrent writes, an eviction would make an outcome unknown by design.
         cluster = startCluster(/* maxDeduplicationEntries= */ 16);
@@ -339,8 +345,8 @@ class IdempotencyKeyTest {
     }
 
     private static SimulatedCluster startCluster(int maxDeduplicationEntries, int keyBudgetBytes) {
-        return SimulatedCluster.start(
-                Environment.create(1, null),
+        return WritePath.startCluster(
+                1,
                 ClusterConfig.of(6, 1)
                         .withOptions(new NodeOptions(
                                 1 << 20,

@@ -1,8 +1,7 @@
 package io.arcstore.verification.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.arcstore.verification.simulation.SeedRunner.assertSeedsReachPaths;
 
-import io.arcstore.verification.simulation.environment.Coverage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -21,16 +20,6 @@ class LossSimulationTest {
 
     @Test
     void fixedSeedsLoseOnlyWhatIsReportedAndSaveWhatIsReadable() {
-        Coverage coverage = new Coverage();
-
-        for (long seed = 1; seed <= SEED_COUNT; seed++) {
-            SimulationResult result = LossSimulation.runSeed(seed, null);
-            assertThat(result.failure())
-                    .as("the failure of '%s'", result.getReplayCommand())
-                    .isNull();
-            result.coverage().getCounts().forEach(coverage::add);
-        }
-
-        assertThat(REQUIRED_PATHS).allMatch(name -> coverage.getCount(name) > 0, "was reached");
+        assertSeedsReachPaths(seed -> LossSimulation.runSeed(seed, null), SEED_COUNT, REQUIRED_PATHS);
     }
 }

@@ -13,7 +13,6 @@ import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.Environment;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -190,28 +189,6 @@ class RolledBackDisksTest {
         restoreOneMachineWhileItsWitnessIsPaused();
 
         startAndAssertUnavailable();
-    }
-
-    @Test
-    @ExpectedFailure("the document after the return of the witness")
-    void witnessOfOneMachineSnapshotRestoresTheAcknowledgedWrite() {
-        restoreOneMachineWhileItsWitnessIsPaused();
-        Set<SimulatedNode> accusedNodes = new LinkedHashSet<>();
-        for (SimulatedNode node : cluster.getNodes()) {
-            node.getProcess().getEndpoint().getRollbackDetector().setRollbackListener(_ -> accusedNodes.add(node));
-        }
-        cluster.runFor(20 * SECOND);
-
-        cluster.getNode("n3").setPaused(false);
-        cluster.runFor(SECOND);
-        assertThat(accusedNodes).contains(cluster.getNode("n2"));
-        accusedNodes.forEach(node -> node.restoreDisk(DiskImage.EMPTY));
-        accusedNodes.forEach(SimulatedNode::start);
-        cluster.runFor(30 * SECOND);
-
-        assertThat(cluster.createClient().awaitJson(PROFILE))
-                .as("the document after the return of the witness")
-                .isEqualTo("\"new\"");
     }
 
     /** Only n3 keeps the write of "new", because n1 is down during it and n2 is restored. */

@@ -23,7 +23,6 @@ import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
-import io.arcstore.verification.simulation.environment.Environment;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,6 +41,7 @@ class TransactionGroupTest {
     private static final String SUMMARY = SELLER + "/summary";
 
     @Test
+    @LegacyWritePath
     void concurrentBatchesShareTransactionsAndKeepTheirOwnVersions() {
         SimulatedCluster cluster = startSplitCluster(1);
         SimulatedClient client = cluster.createClient();
@@ -57,7 +57,7 @@ class TransactionGroupTest {
         assertThat(getCoordinatorLogIndex(cluster) - startIndex).isLessThan(60);
     }
 
-    @Test
+    @OnBothWritePaths
     void failedConditionAbortsOnlyItsOwnBatch() {
         SimulatedCluster cluster = startSplitCluster(1);
         SimulatedClient client = cluster.createClient();
@@ -111,9 +111,10 @@ class TransactionGroupTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyWritePath
     void preparesDoNotGrowWithPartitionsTimesCoordinates(boolean isRecursiveDelete) {
         String orders = "sellers/" + "k".repeat(990) + "/orders";
-        SimulatedCluster cluster = SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(3, 1));
+        SimulatedCluster cluster = WritePath.startCluster(1, ClusterConfig.of(3, 1));
         cluster.getOperator().requestStripeSplit(orders, 16).awaitValue();
         cluster.awaitHealthy();
         List<Command> commands = recordCommands(cluster);
@@ -137,6 +138,7 @@ class TransactionGroupTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyWritePath
     void groupWithCopiesHasABoundedNumberOfMutations(boolean isRecursiveDelete) {
         SimulatedCluster cluster = startSplitCluster(1);
         SimulatedClient client = cluster.createClient();
@@ -160,6 +162,7 @@ class TransactionGroupTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 9})
+    @LegacyWritePath
     void onePatchAtAnyIndexBoundsTheMutationsOfItsGroup(int patchingWriteIndex) {
         SimulatedCluster cluster = startSplitCluster(1);
         SimulatedClient client = cluster.createClient();
@@ -185,6 +188,7 @@ class TransactionGroupTest {
     }
 
     @Test
+    @LegacyWritePath
     void participantsOfUnconditionalPutsGetOnlyTheirOwnMutations() {
         SimulatedCluster cluster = startSplitCluster(1);
         SimulatedClient client = cluster.createClient();
@@ -204,7 +208,7 @@ class TransactionGroupTest {
                         .allMatch(mutation -> prepare.extent().contains(mutation.position())));
     }
 
-    @Test
+    @OnBothWritePaths
     void retriedWriteKeepsItsPositionBeforeLaterCalls() {
         SimulatedCluster cluster = startSplitCluster(1);
         Arc arc = cluster.getInspector().getArc(SELLER);
@@ -248,7 +252,7 @@ class TransactionGroupTest {
     }
 
     private static SimulatedCluster startSplitCluster(long seed) {
-        SimulatedCluster cluster = SimulatedCluster.start(Environment.create(seed, null), ClusterConfig.of(6, 2));
+        SimulatedCluster cluster = WritePath.startCluster(seed, ClusterConfig.of(6, 2));
         cluster.createClient().put(SUMMARY, "{}").awaitValue();
         cluster.getOperator().requestStripeSplit(SELLER + "/orders", 2).awaitValue();
         cluster.awaitHealthy();

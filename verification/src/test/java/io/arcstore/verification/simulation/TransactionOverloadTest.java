@@ -12,7 +12,6 @@ import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
-import io.arcstore.verification.simulation.environment.Environment;
 import io.arcstore.verification.simulation.environment.NetworkConditions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -20,8 +19,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A split root that gets more writes across partitions than it can commit keeps its throughput, and refuses the excess. */
 class TransactionOverloadTest {
@@ -34,19 +36,65 @@ class TransactionOverloadTest {
     private static final int MUTATION_COUNT = 700;
 
     @Test
+    @LegacyWritePath
     void excessIsRefusedAndHasNoEffect() {
-        assertExcessIsRefused(10 * SECOND);
+        assertExcessIsRefused(sendBatches(1, 10 * SECOND, TransactionOverloadTest::createBatch));
     }
 
-    /** See journal/split-root-overload.md. */
+    /** The legacy path refuses most of this load, and leaves the outcome of some batches unknown. */
     @Test
-    @ExpectedFailure("unexpected:\\s+\\[OUTCOME_UNKNOWN")
-    void excessIsRefusedAlthoughATransactionTakesAThirdOfTheTimeout() {
-        assertExcessIsRefused(4 * SECOND);
+    void allBatchesCommitAlthoughEachTakesAThirdOfTheTimeout() {
+        assertThat(sendBatches(1, 4 * SECOND, TransactionOverloadTest::createBatch))
+                .containsOnlyNulls();
     }
 
-    private static void assertExcessIsRefused(long timeoutNanos) {
-        SimulatedCluster cluster = SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(3, 1));
+    @Test
+    void excessOfConflictingBatchesIsRefusedAndHasNoEffect() {
+        assertExcessIsRefused(sendBatches(1, 10 * SECOND, TransactionOverloadTest::createConflictingBatch));
+    }
+
+    /** A commit takes a quarter of this timeout, so an attempt that the client sends late can end after it. */
+    @Test
+    void conflictingBatchesWithAShortTimeoutRarelyHaveAnUnknownOutcome() {
+        List<ErrorCode> codes = sendBatches(1, 4 * SECOND, TransactionOverloadTest::createConflictingBatch);
+
+        assertThat(codes).contains(null, ErrorCode.OVERLOADED);
+        assertThat(Collections.frequency(codes, ErrorCode.OUTCOME_UNKNOWN)).isLessThan(codes.size() / 40);
+    }
+
+    /** About one seed in five has unknown outcomes. See journal/enabling-change-sets.md. */
+    @Test
+    @ExpectedFailure("batches with an unknown outcome")
+    void conflictingBatchesWithAShortTimeoutHaveKnownOutcomes() {
+        for (long seed = 1; seed <= 32; seed++) {
+            List<ErrorCode> codes = sendBatches(seed, 4 * SECOND, TransactionOverloadTest::createConflictingBatch);
+
+            assertThat(Collections.frequency(codes, ErrorCode.OUTCOME_UNKNOWN))
+                    .as("batches with an unknown outcome in seed %d", seed)
+                    .isZero();
+        }
+    }
+
+    /** It writes the same document in each partition, so one of the two is locked for three commits. */
+    private static List<Mutation> createConflictingBatch(int id) {
+        return List.of(
+                Mutation.delete(SELLER + "/cart"),
+                Mutation.delete(SELLER + "/summary"),
+                Mutation.put(SELLER + "/orders/" + id, "1"));
+    }
+
+    private static void assertExcessIsRefused(List<ErrorCode> codes) {
+        assertThat(codes).contains(null, ErrorCode.OVERLOADED);
+        // The decider cannot tell a vote that still waits for a lock from one that is lost.
+        assertThat(codes).isSubsetOf(null, ErrorCode.OVERLOADED, WritePath.isLegacy() ? null : ErrorCode.UNAVAILABLE);
+        assertThat(Collections.frequency(codes.subList(codes.size() / 2, codes.size()), null))
+                .as("commits in the second half")
+                .isGreaterThan(Collections.frequency(codes.subList(0, codes.size() / 2), null) / 2);
+    }
+
+    /** Returns the error code of each batch, having checked that the successes have taken effect and the refusals have not. */
+    private static List<ErrorCode> sendBatches(long seed, long timeoutNanos, IntFunction<List<Mutation>> batchFactory) {
+        SimulatedCluster cluster = WritePath.startCluster(seed, ClusterConfig.of(3, 1));
         cluster.getOperator().requestRangeSplit(SELLER + "/orders").awaitValue();
         cluster.awaitHealthy();
         SimulatedClient client = cluster.createClient();
@@ -55,27 +103,45 @@ class TransactionOverloadTest {
 
         List<Reply<Long>> replies = new ArrayList<>();
         for (int id = 0; id < BATCHES_PER_SECOND * DURATION_SECONDS; id++) {
-            replies.add(client.write(createBatch(id)));
+            replies.add(client.write(batchFactory.apply(id)));
             cluster.runFor(SECOND / BATCHES_PER_SECOND);
         }
         List<ErrorCode> codes = replies.stream()
                 .map(reply -> reply.awaitCompletion().findErrorCode())
                 .toList();
-
-        assertThat(codes).containsOnly(null, ErrorCode.OVERLOADED);
-        assertThat(Collections.frequency(codes.subList(codes.size() / 2, codes.size()), null))
-                .as("commits in the second half")
-                .isGreaterThan(Collections.frequency(codes.subList(0, codes.size() / 2), null) / 2);
         cluster.getNetwork().setConditions(NetworkConditions.HEALTHY);
         for (int id = 0; id < codes.size(); id++) {
-            assertThat(client.awaitJson(SELLER + "/orders/" + id)).isEqualTo(codes.get(id) == null ? "1" : null);
+            if (codes.get(id) != ErrorCode.OUTCOME_UNKNOWN) {
+                assertThat(client.awaitJson(SELLER + "/orders/" + id))
+                        .as("batch %d with the error %s", id, codes.get(id))
+                        .isEqualTo(codes.get(id) == null ? "1" : null);
+            }
         }
+        return codes;
     }
 
     /** A transaction ends at its first false condition, so most batches are proposed several times before their refusal. */
-    @Test
+    @OnBothWritePaths
     void excessIsRefusedAlthoughConditionsFail() {
-        SimulatedCluster cluster = SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(3, 1));
+        assertExcessWithFalseConditionsIsRefused(1);
+    }
+
+    /** With most seeds, the coordinator arc gets another leader while a transaction is open. */
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4})
+    @LegacyWritePath
+    void excessIsRefusedAlthoughTheLeaderChanges(long seed) {
+        assertExcessWithFalseConditionsIsRefused(seed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 4})
+    void batchesWithFalseConditionsHaveKnownOutcomes(long seed) {
+        assertExcessWithFalseConditionsIsRefused(seed);
+    }
+
+    private static void assertExcessWithFalseConditionsIsRefused(long seed) {
+        SimulatedCluster cluster = WritePath.startCluster(seed, ClusterConfig.of(3, 1));
         cluster.getOperator().requestRangeSplit(SELLER + "/orders").awaitValue();
         cluster.awaitHealthy();
         SimulatedClient client = cluster.createClient();
@@ -94,7 +160,11 @@ class TransactionOverloadTest {
                 .toList();
 
         assertThat(Collections.frequency(codes, ErrorCode.OUTCOME_UNKNOWN)).isZero();
-        assertThat(codes).contains(null, ErrorCode.CONDITION_FAILED, ErrorCode.OVERLOADED);
+        if (WritePath.isLegacy()) {
+            assertThat(codes).contains(null, ErrorCode.CONDITION_FAILED, ErrorCode.OVERLOADED);
+        } else {
+            assertThat(codes).containsOnly(null, ErrorCode.CONDITION_FAILED);
+        }
         cluster.getNetwork().setConditions(NetworkConditions.HEALTHY);
         for (int id = 0; id < codes.size(); id++) {
             assertThat(client.awaitJson(SELLER + "/orders/" + id)).isEqualTo(codes.get(id) == null ? "1" : null);
@@ -102,7 +172,7 @@ class TransactionOverloadTest {
     }
 
     /** The put uses the key after its partition has let the batch pass, so only the transaction can refuse the batch. */
-    @Test
+    @OnBothWritePaths
     void reusedKeysOfAParticipantOverloadNoOtherBatch() {
         assertRefusalsOverloadNoOtherBatch(ErrorCode.INVALID_REQUEST, (client, id) -> {
             CompletableFuture<ErrorCode> batch = startWrite(client, createKeyedPut(id, "1"), CART_DELETION);
@@ -111,9 +181,7 @@ class TransactionOverloadTest {
         });
     }
 
-    /** See journal/refused-batches-overload-a-root.md. */
     @Test
-    @ExpectedFailure("error codes of the valid batches.*OVERLOADED")
     void failedConditionsOverloadNoOtherBatch() {
         assertRefusalsOverloadNoOtherBatch(
                 ErrorCode.CONDITION_FAILED,
@@ -123,7 +191,7 @@ class TransactionOverloadTest {
     /** {@code batchSender} sends every fifth of 100 batches per second, which may fail with {@code expectedCode}. */
     private static void assertRefusalsOverloadNoOtherBatch(
             ErrorCode expectedCode, BiFunction<SimulatedClient, Integer, CompletableFuture<ErrorCode>> batchSender) {
-        SimulatedCluster cluster = SimulatedCluster.start(Environment.create(1, null), ClusterConfig.of(3, 1));
+        SimulatedCluster cluster = WritePath.startCluster(1, ClusterConfig.of(3, 1));
         cluster.getOperator().requestRangeSplit(SELLER + "/orders").awaitValue();
         cluster.awaitHealthy();
         SimulatedClient client = cluster.createClient();

@@ -12,7 +12,11 @@ public record ReadRequest(String coordinate, List<Subring> subrings) {
     /** The default number of descendants per reply of a read without subrings. */
     public static final int DEFAULT_SUBTREE_LIMIT = 10_000;
 
-    private static final String SELECTION_FIELDS = "depth, limit, order, after, before or cursor";
+    private static final String SELECTION_FIELDS =
+            "depth, limit, order, after, before, cursor, where, fields or select";
+
+    /** The limit of a subring until the request states one, because its default depends on {@code select}. */
+    private static final int UNSET_LIMIT = -1;
 
     /** Returns the selection of a read without subrings. */
     public static Subring selectSubtree() {
@@ -29,7 +33,7 @@ public record ReadRequest(String coordinate, List<Subring> subrings) {
             String coordinate;
 
             List<Subring> subrings = List.of();
-            Subring subtree = selectSubtree();
+            Subring subtree = selectSubtree().withLimit(UNSET_LIMIT);
         };
         reader.readObject(name -> {
             switch (name) {
@@ -42,10 +46,11 @@ public record ReadRequest(String coordinate, List<Subring> subrings) {
             }
         });
         String coordinate = reader.requireField(fields.coordinate, "coordinate");
+        Subring subtree = applyDefaultLimit(fields.subtree, DEFAULT_SUBTREE_LIMIT);
         if (fields.subrings.isEmpty()) {
-            return new ReadRequest(coordinate, List.of(fields.subtree));
+            return new ReadRequest(coordinate, List.of(subtree));
         }
-        if (!fields.subtree.equals(selectSubtree())) {
+        if (!subtree.equals(selectSubtree())) {
             throw reader.createFieldError("has subrings, so " + SELECTION_FIELDS + " must be inside a subring");
         }
         return new ReadRequest(coordinate, fields.subrings);
@@ -53,49 +58,36 @@ public record ReadRequest(String coordinate, List<Subring> subrings) {
 
     private static Subring readSubring(JsonReader reader) {
         var fields = new Object() {
-            String path = "";
-            Subring selection = Subring.of("");
+            Subring subring = Subring.of("").withLimit(UNSET_LIMIT);
         };
-        reader.readObject(name -> {
-            if (name.equals("path")) {
-                fields.path = reader.readString();
-            } else {
-                fields.selection = readSelectionField(reader, name, fields.selection, "path");
-            }
-        });
-        Subring selection = fields.selection;
-        return new Subring(
-                fields.path,
-                selection.depth(),
-                selection.limit(),
-                selection.isDescending(),
-                selection.after(),
-                selection.before(),
-                selection.cursor());
+        reader.readObject(name -> fields.subring = name.equals("path")
+                ? fields.subring.withPath(reader.readString())
+                : readSelectionField(reader, name, fields.subring, "path"));
+        return applyDefaultLimit(fields.subring, Subring.DEFAULT_LIMIT);
     }
 
-    private static Subring readSelectionField(JsonReader reader, String name, Subring selection, String otherFields) {
+    private static Subring applyDefaultLimit(Subring subring, int defaultLimit) {
+        return subring.limit() != UNSET_LIMIT
+                ? subring
+                : subring.withLimit(subring.countsDocuments() ? Integer.MAX_VALUE : defaultLimit);
+    }
+
+    private static Subring readSelectionField(JsonReader reader, String name, Subring subring, String otherFields) {
         return switch (name) {
-            case "depth" -> selection.withDepth((int) reader.readLong(0, Integer.MAX_VALUE));
-            case "limit" -> selection.withLimit((int) reader.readLong(0, Integer.MAX_VALUE));
-            case "order" ->
-                switch (reader.readString()) {
-                    case "asc" -> selection;
-                    case "desc" -> selection.withDescendingOrder();
-                    default -> throw reader.createFieldError("must be 'asc' or 'desc'");
-                };
-            case "after" -> selection.withAfter(readBound(reader));
-            case "before" -> selection.withBefore(readBound(reader));
-            case "cursor" -> selection.withCursor(readNullableString(reader));
+            case "depth" -> subring.withDepth((int) reader.readLong(0, Integer.MAX_VALUE));
+            case "limit" -> subring.withLimit((int) reader.readLong(0, Integer.MAX_VALUE));
+            case "order" -> SelectionFields.readIsDescending(reader) ? subring.withDescendingOrder() : subring;
+            case "after" -> subring.withAfter(readBound(reader));
+            case "before" -> subring.withBefore(readBound(reader));
+            case "cursor" -> subring.withCursor(SelectionFields.readNullableString(reader));
+            case "where" -> subring.withSelection(SelectionFields.readWhere(reader, subring.selection()));
+            case "fields" -> subring.withSelection(SelectionFields.readFields(reader, subring.selection()));
+            case "select" -> subring.withSelection(SelectionFields.readSelect(reader, subring.selection()));
             default -> throw reader.createUnknownFieldError(otherFields + ", " + SELECTION_FIELDS);
         };
     }
 
     private static @Nullable String readBound(JsonReader reader) {
-        return reader.isNumber() ? reader.readDigits() : readNullableString(reader);
-    }
-
-    private static @Nullable String readNullableString(JsonReader reader) {
-        return reader.isNull() ? null : reader.readString();
+        return reader.isNumber() ? reader.readDigits() : SelectionFields.readNullableString(reader);
     }
 }

@@ -19,21 +19,40 @@ public final class LinearizabilityChecker {
     /** For a history in which many concurrent operations precede a necessary optional one. */
     private static final int SECOND_PENALTY = 2;
 
+    /** For a history that needs an optional operation long before the first one that depends on it. */
+    private static final int BACKTRACKING_PENALTY = 256;
+
+    private static final Order FULL_FIRST_ORDER = new Order(FIRST_PENALTY, 1);
+
+    /** An order that suits a history needs few steps, so two short searches precede the full ones. */
+    private static final List<Order> ORDERS = List.of(
+            new Order(FIRST_PENALTY, 16),
+            new Order(BACKTRACKING_PENALTY, 16),
+            FULL_FIRST_ORDER,
+            new Order(SECOND_PENALTY, 1));
+
+    private record Order(int penalty, int budgetDivisor) {}
+
     private LinearizabilityChecker() {}
 
     /**
-     * Searches for a linearization of {@code history} in up to two orders, each for {@code maxStepCount} steps, and returns
-     * UNKNOWN if neither ends. The order affects only the cost of a verdict.
+     * Searches for a linearization of {@code history} in several orders, each for up to {@code maxStepCount} steps, and
+     * returns UNKNOWN if none ends. The order affects only the cost of a verdict.
      */
     public static <S, O> CheckResult checkHistory(
             Model<S, O> model, List<TimedOperation<O>> history, long maxStepCount) {
-        CheckResult first = new LinearizationSearch<>(model, history, FIRST_PENALTY).runSearch(maxStepCount);
         // Without optional operations, every penalty gives the same order.
-        if (first.verdict() != Verdict.UNKNOWN || history.stream().noneMatch(TimedOperation::isOptional)) {
-            return first;
+        List<Order> orders = history.stream().anyMatch(TimedOperation::isOptional) ? ORDERS : List.of(FULL_FIRST_ORDER);
+        long stepCount = 0;
+        for (int index = 0; ; index++) {
+            Order order = orders.get(index);
+            CheckResult result = new LinearizationSearch<>(model, history, order.penalty())
+                    .runSearch(maxStepCount / order.budgetDivisor());
+            stepCount += result.stepCount();
+            if (result.verdict() != Verdict.UNKNOWN || index + 1 == orders.size()) {
+                return new CheckResult(result.verdict(), stepCount, result.explanation());
+            }
         }
-        CheckResult second = new LinearizationSearch<>(model, history, SECOND_PENALTY).runSearch(maxStepCount);
-        return new CheckResult(second.verdict(), first.stepCount() + second.stepCount(), second.explanation());
     }
 
     /**

@@ -1,9 +1,11 @@
 package io.arcstore.verification.simulation.checks;
 
 import io.arcstore.model.Arc;
+import io.arcstore.model.Extent;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
+import io.arcstore.model.row.Row;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcState;
 import io.arcstore.node.state.ArcStateMachine;
@@ -12,6 +14,7 @@ import io.arcstore.verification.history.ObservedDocument;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.DocumentTable;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class ConvergenceCheck {
     private final SimulatedCluster cluster;
 
-    private record ReplicaContent(ArcState state, Seals seals, List<ObservedDocument> documents) {}
+    private record ReplicaContent(
+            ArcState state, Seals seals, int resultCount, List<ObservedDocument> documents, List<Row> rows) {}
 
     ConvergenceCheck(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -38,6 +42,7 @@ final class ConvergenceCheck {
     private @Nullable String findDifference() {
         Topology topology = cluster.getTopology();
         Map<String, Integer> ownedCounts = new HashMap<>();
+        Map<String, List<Extent>> ownedExtents = new HashMap<>();
         for (Placement placement : topology.getPlacements()) {
             Arc arc = placement.arc();
             ReplicaContent expected = readContent(arc.owners().getFirst(), arc);
@@ -51,6 +56,12 @@ final class ConvergenceCheck {
                         != actual.state().appliedIndex()) {
                     return nodeId + " has unapplied entries of arc " + arc.id();
                 }
+                if (!Objects.requireNonNull(getReplica(nodeId, arc).findMachine())
+                        .getTransactionRows()
+                        .isEmpty()) {
+                    return nodeId + " has an intent or a commit row of arc " + arc.id();
+                }
+                ownedExtents.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(arc.extent());
                 ownedCounts.merge(nodeId, actual.documents().size(), Integer::sum);
             }
         }
@@ -62,6 +73,13 @@ final class ConvergenceCheck {
             if (surplusCount != 0) {
                 return member.id() + " stores " + surplusCount + " documents outside its arcs";
             }
+            List<Extent> extents = ownedExtents.getOrDefault(member.id(), List.of());
+            List<Row> surplusRows = getDocuments(member.id())
+                    .getRowSource()
+                    .listRows(key -> extents.stream().noneMatch(extent -> extent.contains(key.owner())));
+            if (!surplusRows.isEmpty()) {
+                return member.id() + " stores rows outside its arcs: " + surplusRows;
+            }
         }
         return null;
     }
@@ -71,13 +89,18 @@ final class ConvergenceCheck {
         return new ReplicaContent(
                 machine.getState(),
                 machine.getSeals(),
+                machine.getResults().getRequestCount() + machine.getResults().getKeyCount(),
                 getDocuments(nodeId)
                         .getDocuments(arc.extent().getKeyPrefix(), arc.extent().interval())
                         .stream()
                         .map(document -> new ObservedDocument(
                                 document.position().toString(),
                                 document.version(),
-                                new String(document.json(), StandardCharsets.ISO_8859_1)))
+                                document.expiresAt() + " " + new String(document.json(), StandardCharsets.ISO_8859_1)))
+                        .toList(),
+                getDocuments(nodeId).getRowSource().listRows(key -> arc.extent().contains(key.owner())).stream()
+                        .filter(row -> !machine.getKeyRowClock().isExpired(row))
+                        .filter(row -> !machine.getCapture().isExpired(row))
                         .toList());
     }
 

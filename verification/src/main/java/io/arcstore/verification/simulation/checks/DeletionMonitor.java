@@ -6,26 +6,29 @@ import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
 import io.arcstore.model.Topology;
+import io.arcstore.model.row.RowKey;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.snapshot.SnapshotHeader;
 import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.store.MetadataKind;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.wire.Codec;
+import io.arcstore.storage.api.RowMarks;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
 import io.arcstore.verification.simulation.environment.DocumentTable;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Checks the rule for deletion (P9): a node drops its copy of a document only for a complete snapshot of that position, or because its
+ * Checks the rule for deletion (P9): a node drops its copy of a document or a row only for a complete snapshot of that position, or because its
  * topology places the position elsewhere. Any other copy may be the last one. Clients see that only if the others are damaged too.
  */
 final class DeletionMonitor {
@@ -80,6 +83,7 @@ final class DeletionMonitor {
         if (current != null) {
             permits.topologies.add(current);
         }
+        Set<RowKey> purgedKeys = new HashSet<>();
         for (StoreOperation operation : batch) {
             if (operation instanceof StoreOperation.DeleteInterval delete) {
                 documents.getDocuments(delete.keyPrefix(), delete.interval()).stream()
@@ -90,6 +94,14 @@ final class DeletionMonitor {
                         .filter(position -> delete.arcId() < 0 || !isOwned(nodeId, position))
                         .filter(_ -> !isInterruptedSnapshot(nodeId, delete.arcId()))
                         .forEach(position -> checkDeletion(nodeId, delete.keyPrefix(), position));
+            } else if (operation instanceof StoreOperation.PurgeRows purge) {
+                int markPrefix = RowMarks.getKeyPrefix(purge.extent());
+                documents.getRowSource().listRows(purge::deletesRow).stream()
+                        .filter(row -> purgedKeys.add(row.key()))
+                        .map(row -> row.key().owner())
+                        .filter(owner -> documents.findDamagedInterval(markPrefix, Interval.ofDocument(owner)) == null)
+                        .filter(owner -> !isInInterruptedSnapshot(nodeId, owner))
+                        .forEach(owner -> checkDeletion(nodeId, purge.extent().getKeyPrefix(), owner));
             }
         }
         permits.topologies
@@ -123,10 +135,23 @@ final class DeletionMonitor {
 
     /** Returns whether the process has started on a disk with a partly installed snapshot of the arc. */
     private boolean isInterruptedSnapshot(String nodeId, long arcId) {
-        byte[] markerKey = MetadataKind.PARTIAL_SNAPSHOT.createKey(arcId, 0);
-        List<byte[]> keys = new ArrayList<>();
-        cluster.getNode(nodeId).getProcess().getDisk().getStore().loadMetadata((key, _) -> keys.add(key));
-        return arcId >= 0 && keys.stream().anyMatch(key -> Arrays.equals(key, markerKey));
+        return listInterruptedSnapshots(nodeId).stream().anyMatch(arc -> arc.id() == arcId);
+    }
+
+    private boolean isInInterruptedSnapshot(String nodeId, Position owner) {
+        return listInterruptedSnapshots(nodeId).stream()
+                .anyMatch(arc -> arc.extent().contains(owner));
+    }
+
+    private List<Arc> listInterruptedSnapshots(String nodeId) {
+        byte kind = MetadataKind.PARTIAL_SNAPSHOT.createKey(0, 0)[0];
+        List<Arc> arcs = new ArrayList<>();
+        cluster.getNode(nodeId).getProcess().getDisk().getStore().loadMetadata((key, value) -> {
+            if (key[0] == kind && MetadataKind.getArcId(key) >= 0) {
+                arcs.add(Codec.of(Arc.class).decode(value));
+            }
+        });
+        return arcs;
     }
 
     private void checkDeletion(String nodeId, int keyPrefix, Position position) {

@@ -11,6 +11,7 @@ import io.arcstore.node.state.ArcStateMachine;
 import io.arcstore.node.state.Command;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.IdempotencyKey;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
@@ -42,6 +43,9 @@ final class WriteMonitor {
 
     /** The results of {@link #getResultKey} for the writes of which an attempt that can take effect has arrived on a current epoch. */
     private final Set<Record> admissibleKeys = new HashSet<>();
+
+    /** The requests with each idempotency key of which an attempt that can take effect has arrived on a current epoch. */
+    private final Map<IdempotencyKey, Set<RequestId>> admissibleIdsByKey = new HashMap<>();
 
     private final Set<RequestId> evictedIds = new HashSet<>();
 
@@ -145,6 +149,11 @@ final class WriteMonitor {
         }
         if (write.canTakeEffect()) {
             admissibleKeys.add(getResultKey(write.id()));
+            if (write.id().key() != null) {
+                admissibleIdsByKey
+                        .computeIfAbsent(write.id().key(), _ -> new HashSet<>())
+                        .add(write.id());
+            }
         }
         if (write.isRetry()) {
             retriedIds.add(write.id());
@@ -173,7 +182,9 @@ final class WriteMonitor {
         boolean mayBeRecorded = (write.isRetry() || !write.canTakeEffect())
                 ? admissibleKeys.contains(getResultKey(write.id()))
                 : retriedIds.contains(write.id());
-        if (response instanceof Response.WriteResult && !mayBeRecorded) {
+        boolean isRepetition = admissibleIdsByKey.getOrDefault(write.id().key(), Set.of()).stream()
+                .anyMatch(id -> !id.equals(write.id()));
+        if (response instanceof Response.WriteResult && !mayBeRecorded && !isRepetition) {
             throw new AssertionError(
                     "P6: arc " + arc.id() + " was on epoch " + arc.getEpoch() + " and accepted " + write);
         }

@@ -3,12 +3,14 @@ package io.arcstore.verification.simulation.cluster;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ClusterState;
+import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.Extent;
 import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
+import io.arcstore.model.Release;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.planner.InitialPlacement;
 import io.arcstore.node.Node;
@@ -24,6 +26,7 @@ import java.util.stream.IntStream;
  *
  * @param arcCount the number of equal data arcs, or {@link #PLANNED_ARCS}. Arc {@code i} starts on consecutive nodes
  *     from n{@code i}, which is its preferred leader. The controller starts on the last nodes, and prefers the very last.
+ * @param release the release whose features the new cluster has enabled
  */
 public record ClusterConfig(
         int nodeCount,
@@ -31,7 +34,8 @@ public record ClusterConfig(
         ClusterSettings settings,
         NodeOptions options,
         NodeFactory nodeFactory,
-        int zoneCount) {
+        int zoneCount,
+        Release release) {
     /** Selects the initial placement of a production cluster. */
     public static final int PLANNED_ARCS = 0;
 
@@ -54,23 +58,28 @@ public record ClusterConfig(
                 defaults.maxArcBytes(),
                 defaults.rebuildDelayMillis(),
                 arcCount == PLANNED_ARCS ? defaults.replicasPerNode() : 0);
-        return new ClusterConfig(nodeCount, arcCount, settings, NodeOptions.createDefault(HEAP_BYTES), Node::new, 1);
+        return new ClusterConfig(
+                nodeCount, arcCount, settings, NodeOptions.createDefault(HEAP_BYTES), Node::new, 1, Release.CURRENT);
     }
 
     public ClusterConfig withSettings(ClusterSettings newSettings) {
-        return new ClusterConfig(nodeCount, arcCount, newSettings, options, nodeFactory, zoneCount);
+        return new ClusterConfig(nodeCount, arcCount, newSettings, options, nodeFactory, zoneCount, release);
     }
 
     public ClusterConfig withOptions(NodeOptions newOptions) {
-        return new ClusterConfig(nodeCount, arcCount, settings, newOptions, nodeFactory, zoneCount);
+        return new ClusterConfig(nodeCount, arcCount, settings, newOptions, nodeFactory, zoneCount, release);
     }
 
     public ClusterConfig withNodeFactory(NodeFactory newFactory) {
-        return new ClusterConfig(nodeCount, arcCount, settings, options, newFactory, zoneCount);
+        return new ClusterConfig(nodeCount, arcCount, settings, options, newFactory, zoneCount, release);
     }
 
     public ClusterConfig withZoneCount(int newZoneCount) {
-        return new ClusterConfig(nodeCount, arcCount, settings, options, nodeFactory, newZoneCount);
+        return new ClusterConfig(nodeCount, arcCount, settings, options, nodeFactory, newZoneCount, release);
+    }
+
+    public ClusterConfig withRelease(Release newRelease) {
+        return new ClusterConfig(nodeCount, arcCount, settings, options, nodeFactory, zoneCount, newRelease);
     }
 
     static Member createMember(String nodeId) {
@@ -91,7 +100,7 @@ public record ClusterConfig(
                 .mapToObj(index -> createMember(getNodeId(index), index % zoneCount))
                 .toList();
         if (arcCount == PLANNED_ARCS) {
-            return InitialPlacement.create(CLUSTER_ID, settings, members);
+            return InitialPlacement.create(CLUSTER_ID, settings, members).withVersion(ClusterVersion.of(release));
         }
         List<Placement> placements = new ArrayList<>();
         placements.add(createPlacement(
@@ -105,7 +114,8 @@ public record ClusterConfig(
             placements.add(createPlacement(index + 1L, extent, listOwners(index)));
         }
         return new TopologyDelta(
-                CLUSTER_ID, 0, 1, new ClusterState(1, settings, members, List.of(), List.of()), placements);
+                        CLUSTER_ID, 0, 1, new ClusterState(1, settings, members, List.of(), List.of()), placements)
+                .withVersion(ClusterVersion.of(release));
     }
 
     private List<String> listOwners(int firstIndex) {

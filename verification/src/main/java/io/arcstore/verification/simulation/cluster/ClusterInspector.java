@@ -44,6 +44,12 @@ public final class ClusterInspector {
         return node == null ? null : node.getReplicas().find(arcId);
     }
 
+    /** The node must have a replica with a state. */
+    public ArcStateMachine getMachine(String nodeId, long arcId) {
+        return Objects.requireNonNull(
+                Objects.requireNonNull(findReplica(nodeId, arcId)).findMachine());
+    }
+
     /** Returns the running node that has committed as leader of the arc in the highest term, or null. */
     public @Nullable String findLeader(long arcId) {
         String leaderId = null;

@@ -11,6 +11,7 @@ import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
+import io.arcstore.model.Release;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.Split;
 import io.arcstore.model.Topology;
@@ -70,6 +71,11 @@ public final class Operator {
 
     public Reply<Response> requestDrain(List<String> nodeIds) {
         return callController(new ControllerRequest.Drain(cluster.getTopology().getEpoch(), nodeIds));
+    }
+
+    /** Enables the features of {@code release}. */
+    public Reply<Response> requestFinalization(Release release) {
+        return callController(new ControllerRequest.FinalizeUpgrade(release));
     }
 
     public Reply<Response> requestResume() {

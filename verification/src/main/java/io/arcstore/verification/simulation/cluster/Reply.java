@@ -8,6 +8,7 @@ import io.arcstore.verification.simulation.environment.EventQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The future result of a call. Waiting for it advances the simulation, so only a script may wait, not a callback. */
@@ -37,6 +38,11 @@ public final class Reply<T> {
         return failure == null ? null : failure.getCode();
     }
 
+    /** Returns an empty text unless the call has failed. */
+    public String getErrorMessage() {
+        return failure == null ? "" : String.valueOf(failure.getMessage());
+    }
+
     /** Runs the simulation until the call ends, and returns this reply. */
     public Reply<T> awaitCompletion() {
         if (!events.runUntil(this::isDone, MAX_WAIT_NANOS)) {
@@ -52,6 +58,17 @@ public final class Reply<T> {
             throw thrown;
         }
         return Objects.requireNonNull(value);
+    }
+
+    /** Ends {@code target} when this call ends. */
+    <U> void forwardTo(Reply<U> target, Function<T, U> mapper) {
+        addListener(() -> {
+            if (failure != null) {
+                target.fail(failure);
+            } else {
+                target.succeed(mapper.apply(Objects.requireNonNull(value)));
+            }
+        });
     }
 
     /** Runs {@code listener} when the call ends, or at once if it has. */

@@ -2,10 +2,14 @@ package io.arcstore.verification.simulation.cluster;
 
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
 import io.arcstore.model.RootDepths;
+import io.arcstore.protocol.ChangeRequest;
+import io.arcstore.protocol.FeedPage;
+import io.arcstore.protocol.write.WriteResult;
 import io.arcstore.routing.CapturedArc;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.ExportPage;
@@ -13,6 +17,7 @@ import io.arcstore.routing.Operation;
 import io.arcstore.routing.Page;
 import io.arcstore.routing.Subring;
 import io.arcstore.routing.SubringResult;
+import io.arcstore.verification.history.ClientOperations;
 import io.arcstore.verification.history.HistoryRecorder;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.ObservedDocument;
@@ -37,6 +42,7 @@ public final class SimulatedClient {
     private final HistoryRecorder history;
     private long timeoutNanos = 5 * SECOND;
     private IntSupplier paddingBytes = () -> 0;
+    private CallInterceptor interceptor = CallInterceptor.NONE;
 
     SimulatedClient(ClientProcess process, Environment environment, HistoryRecorder history) {
         this.process = process;
@@ -59,6 +65,10 @@ public final class SimulatedClient {
         paddingBytes = byteCounts;
     }
 
+    public void setInterceptor(CallInterceptor newInterceptor) {
+        interceptor = newInterceptor;
+    }
+
     public void setTimeout(long nanos) {
         timeoutNanos = nanos;
     }
@@ -78,17 +88,74 @@ public final class SimulatedClient {
 
     /** {@code idempotencyKey} must be unique, because the history treats each call as a write of its own. */
     public Reply<Long> write(List<Mutation> mutations, @Nullable String idempotencyKey) {
-        HistoryRecorder.PendingWrite pending = history.invokeWrite(getId(), mutations);
-        Reply<Long> reply = createReply("write");
-        reply.addListener(() -> pending.recordOutcome(
-                toOutcome(reply.findErrorCode()), Objects.requireNonNullElse(reply.findValue(), 0L)));
+        Reply<Long> reply = new Reply<>(environment.events());
+        executeBatch(mutations, idempotencyKey).forwardTo(reply, WriteResult::version);
+        return reply;
+    }
+
+    /** Like {@link #write}, with the results of the operations. */
+    public Reply<WriteResult> executeBatch(List<Mutation> mutations, @Nullable String idempotencyKey) {
+        return executeOperations(mutations, createOperations(mutations, idempotencyKey));
+    }
+
+    /** Sends a write with an idempotency key again. The history does not record that, since it must have no effect of its own. */
+    public Reply<WriteResult> repeatBatch(List<Operation> operations) {
+        Reply<WriteResult> reply = createReply("repetition");
+        process.getRouter().executeBatch(operations, timeoutNanos, reply::succeed, reply::fail);
+        return reply;
+    }
+
+    /** Like {@link #repeatBatch}, for a transaction. */
+    public Reply<WriteResult> repeatTransaction(List<Operation> operations) {
+        Reply<WriteResult> reply = createReply("repetition");
+        process.getRouter().executeTransaction(operations, timeoutNanos, reply::succeed, reply::fail);
+        return reply;
+    }
+
+    public List<Operation> createOperations(List<Mutation> mutations, @Nullable String idempotencyKey) {
         List<Operation> operations =
                 new ArrayList<>(mutations.stream().map(this::toOperation).toList());
         if (idempotencyKey != null) {
             // The router refuses a key on any later operation.
             operations.set(0, operations.getFirst().withIdempotencyKey(idempotencyKey));
         }
-        process.getRouter().write(operations, timeoutNanos, reply::succeed, reply::fail);
+        return operations;
+    }
+
+    /** {@code operations} are the result of {@link #createOperations} for {@code mutations}. */
+    public Reply<WriteResult> executeOperations(List<Mutation> mutations, List<Operation> operations) {
+        return sendRequest(mutations, operations, /* isTransaction= */ false);
+    }
+
+    /** Sends a transaction, whose mutations may lie in several roots. */
+    public Reply<WriteResult> executeTransaction(List<Mutation> mutations, @Nullable String idempotencyKey) {
+        return sendRequest(mutations, createOperations(mutations, idempotencyKey), /* isTransaction= */ true);
+    }
+
+    private Reply<WriteResult> sendRequest(
+            List<Mutation> mutations, List<Operation> operations, boolean isTransaction) {
+        HistoryRecorder.PendingWrite pending = history.invokeRequest(getId(), mutations, isTransaction);
+        Reply<WriteResult> reply = createReply(isTransaction ? "transaction" : "write");
+        Consumer<WriteResult> onSuccess = result -> {
+            pending.recordOutcome(
+                    Outcome.APPLIED,
+                    result.version(),
+                    ClientOperations.convertResults(result, SimulatedClient::decodeValue),
+                    null);
+            interceptor.onCommitted(operations, result);
+            reply.succeed(result);
+        };
+        Consumer<ArcstoreException> onFailure = failure -> {
+            Integer failedIndex =
+                    failure.getOperationIndex().stream().boxed().findFirst().orElse(null);
+            pending.recordOutcome(toOutcome(failure.getCode()), 0, null, failedIndex);
+            reply.fail(failure);
+        };
+        if (isTransaction) {
+            process.getRouter().executeTransaction(operations, timeoutNanos, onSuccess, onFailure);
+        } else {
+            process.getRouter().executeBatch(operations, timeoutNanos, onSuccess, onFailure);
+        }
         return reply;
     }
 
@@ -137,6 +204,13 @@ public final class SimulatedClient {
         return documents;
     }
 
+    /** It is not recorded in the history. */
+    public Reply<FeedPage> readFeed(ChangeRequest.ReadFeed request) {
+        Reply<FeedPage> reply = createReply("feed");
+        process.getRouter().readFeed(request, timeoutNanos, reply::succeed, reply::fail);
+        return reply;
+    }
+
     /** Makes nodes retain one snapshot of {@code interval}, as a backup does. It is not recorded in the history. */
     public Reply<List<CapturedArc>> captureInterval(Interval interval) {
         Reply<List<CapturedArc>> reply = createReply("capture");
@@ -149,9 +223,7 @@ public final class SimulatedClient {
     public static List<ObservedDocument> listDocuments(List<Document> documents) {
         return documents.stream()
                 .map(document -> new ObservedDocument(
-                        document.getCoordinate().toString(),
-                        document.getVersion(),
-                        Padding.abbreviateDocument(document.getJson()).stripTrailing()))
+                        document.getCoordinate().toString(), document.getVersion(), decodeValue(document.getJson())))
                 .toList();
     }
 
@@ -183,13 +255,14 @@ public final class SimulatedClient {
                     completenessClaims.get(index).recordResults(List.of(results.get(index)));
                 }
             }
+            interceptor.onPage(page);
             reply.succeed(page);
         };
         process.getRouter().read(getRoot(queries.getFirst()), subrings, timeoutNanos, onPage, reply::fail);
         return reply;
     }
 
-    private <T> Reply<T> createReply(String kind) {
+    <T> Reply<T> createReply(String kind) {
         Reply<T> reply = new Reply<>(environment.events());
         reply.addListener(() -> environment
                 .coverage()
@@ -212,23 +285,14 @@ public final class SimulatedClient {
     private Operation toOperation(Mutation mutation) {
         String padding = " ".repeat(mutation.kind() == Mutation.Kind.PUT ? paddingBytes.getAsInt() : 0);
         byte[] json = Padding.expandValue(Objects.requireNonNullElse(mutation.value(), "") + padding);
-        Operation operation = switch (mutation.kind()) {
-            case PUT -> Operation.put(mutation.coordinate(), json);
-            case PATCH -> Operation.patch(mutation.coordinate(), json);
-            case DELETE -> Operation.delete(mutation.coordinate());
-            case DELETE_RECURSIVE -> Operation.deleteSubtree(mutation.coordinate());
-            case CHECK -> Operation.check(mutation.coordinate());
-        };
-        if (mutation.ifAbsent()) {
-            return operation.ifAbsent();
-        }
-        return mutation.ifVersion() == 0 ? operation : operation.ifVersion(mutation.ifVersion());
+        return interceptor.extendOperation(ClientOperations.convertMutation(mutation, json));
     }
 
-    private static Outcome toOutcome(@Nullable ErrorCode code) {
-        if (code == null) {
-            return Outcome.APPLIED;
-        }
+    private static String decodeValue(byte[] json) {
+        return Padding.abbreviateDocument(json).stripTrailing();
+    }
+
+    private static Outcome toOutcome(ErrorCode code) {
         return switch (code) {
             case CONDITION_FAILED -> Outcome.CONDITION_FAILED;
             case NOT_FOUND -> Outcome.NOT_FOUND;

@@ -90,6 +90,10 @@ public final class SimulatedCluster {
         return config.options().demotionNanos();
     }
 
+    public long getRetainedLogBytes() {
+        return config.options().memory().retainedLogBytes();
+    }
+
     public Network getNetwork() {
         return network;
     }

@@ -54,7 +54,7 @@ public final class ClientProcess {
         return router;
     }
 
-    /** Makes nodes coordinate all reads across partitions, as they do for an older client and before a finalization. */
+    /** Makes nodes coordinate all reads across partitions. */
     public void refusePartitionSteps() {
         arePartitionStepsRefused = true;
     }
@@ -92,8 +92,8 @@ public final class ClientProcess {
             }
             if (process != null && process.equals(server)) {
                 process.getLoop()
-                        .execute(() -> process.getEndpoint()
-                                .onRequest(
+                        .execute(() -> process.getIoThreads()
+                                .serveRequest(
                                         request,
                                         network.observeCall(request)
                                                 .andThen(response -> sendResponse(callId, response))));
@@ -106,8 +106,13 @@ public final class ClientProcess {
 
         private void sendResponse(long callId, Response response) {
             Topology topology = Objects.requireNonNull(server).getEndpoint().getTopology();
-            SignedHistory history =
-                    topology == null ? null : new SignedHistory(topology.getClusterId(), topology.getHistory(), "");
+            SignedHistory history = topology == null
+                    ? null
+                    : new SignedHistory(
+                            topology.getClusterId(),
+                            topology.getHistory(),
+                            "",
+                            server.getEndpoint().getProvisionalEpoch());
             transmit(
                     nodeId,
                     id,

@@ -41,6 +41,13 @@ public final class DiskImage {
         return new DiskImage(records, storeContent);
     }
 
+    /** Returns a copy without the files of imports, which a start of release 0.3.1 deletes. */
+    DiskImage withoutImportFiles() {
+        StoreContent content = storeContent.copyWithDamage();
+        content.preparedImports.clear();
+        return new DiskImage(logRecords, content);
+    }
+
     public DiskImage withMappedLogRecords(UnaryOperator<byte[]> mapper) {
         return new DiskImage(logRecords.stream().map(mapper).toList(), storeContent);
     }

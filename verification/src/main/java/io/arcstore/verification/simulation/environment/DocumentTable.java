@@ -12,25 +12,32 @@ import io.arcstore.storage.api.StoreOperation.MarkDamaged;
 import io.arcstore.storage.api.StoreView;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
-/** One immutable version of the documents of a store. Versions share their structure. */
+/** One immutable version of the documents and rows of a store. Versions share their structure. */
 public final class DocumentTable implements StoreView {
-    static final DocumentTable EMPTY = new DocumentTable(List.of(), List.of());
+    static final DocumentTable EMPTY = new DocumentTable(List.of(), RowTable.EMPTY, TreePMap.empty());
 
     private final List<TreePMap<Position, StoredDocument>> keyPrefixes;
 
-    private final List<MarkDamaged> marks;
+    private final RowTable rows;
 
-    private DocumentTable(List<TreePMap<Position, StoredDocument>> keyPrefixes, List<MarkDamaged> marks) {
+    /** The damaged intervals by key prefix and start position. They neither overlap nor touch, and no inner map is empty. */
+    private final TreePMap<Integer, TreePMap<Position, Interval>> marks;
+
+    private DocumentTable(
+            List<TreePMap<Position, StoredDocument>> keyPrefixes,
+            RowTable rows,
+            TreePMap<Integer, TreePMap<Position, Interval>> marks) {
+        this.rows = rows;
         this.keyPrefixes = keyPrefixes;
         this.marks = marks;
     }
@@ -56,15 +63,25 @@ public final class DocumentTable implements StoreView {
 
     @Override
     public @Nullable Interval findDamagedInterval(int keyPrefix, Interval interval) {
-        return marks.stream()
-                .filter(mark -> mark.keyPrefix() == keyPrefix && mark.interval().overlaps(interval))
-                .map(mark -> mark.interval().intersect(interval))
-                .min(Comparator.comparing(Interval::start))
+        TreePMap<Position, Interval> prefixMarks = getMarks(keyPrefix);
+        return Stream.of(prefixMarks.floorEntry(interval.start()), prefixMarks.higherEntry(interval.start()))
+                .filter(entry -> entry != null && entry.getValue().overlaps(interval))
+                .map(entry -> entry.getValue().intersect(interval))
+                .findFirst()
                 .orElse(null);
     }
 
+    @Override
+    public RowTable getRowSource() {
+        return rows;
+    }
+
+    DocumentTable withRows(RowTable changedRows) {
+        return new DocumentTable(keyPrefixes, changedRows, marks);
+    }
+
     DocumentTable removeAllMarks() {
-        return new DocumentTable(keyPrefixes, List.of());
+        return new DocumentTable(keyPrefixes, rows, TreePMap.empty());
     }
 
     boolean hasDamage() {
@@ -88,10 +105,10 @@ public final class DocumentTable implements StoreView {
         return new Usage(range.size(), byteCount);
     }
 
-    /** Returns the table after {@code operation}: this one if it does not concern documents. */
+    /** Returns the table after {@code operation}: this one if it concerns neither documents nor rows. */
     DocumentTable apply(StoreOperation operation) {
         if (operation instanceof MarkDamaged mark) {
-            return changeMarks(mark.keyPrefix(), marked -> marked.add(mark.interval()));
+            return changeMarks(mark.keyPrefix(), mark.interval(), IntervalSet::add);
         }
         return switch (operation) {
             case StoreOperation.PutDocument put ->
@@ -110,6 +127,15 @@ public final class DocumentTable implements StoreView {
                                 keyPrefix -> keyPrefix.minusAll(getRange(delete.keyPrefix(), delete.interval())
                                         .keySet()))
                         .removeMarks(delete.keyPrefix(), delete.interval());
+            case StoreOperation.PutRow put -> withRows(rows.putRow(put.row()));
+            case StoreOperation.DeleteRow delete -> withRows(rows.deleteRow(delete.key()));
+            case StoreOperation.PurgeRows purge -> {
+                DocumentTable purged = withRows(rows.deleteRows(purge::deletesRow));
+                for (int keyPrefix : purge.listMarkPrefixes()) {
+                    purged = purged.removeMarks(keyPrefix, purge.extent().interval());
+                }
+                yield purged;
+            }
             default -> this;
         };
     }
@@ -120,26 +146,33 @@ public final class DocumentTable implements StoreView {
             copy.add(TreePMap.empty());
         }
         copy.set(keyPrefix, change.apply(copy.get(keyPrefix)));
-        return new DocumentTable(copy, marks);
+        return new DocumentTable(copy, rows, marks);
     }
 
     private DocumentTable removeMarks(int keyPrefix, Interval interval) {
-        return marks.isEmpty() ? this : changeMarks(keyPrefix, marked -> marked.remove(interval));
+        return marks.isEmpty() ? this : changeMarks(keyPrefix, interval, IntervalSet::remove);
     }
 
-    private DocumentTable changeMarks(int keyPrefix, Consumer<IntervalSet> change) {
-        IntervalSet marked = new IntervalSet();
-        List<MarkDamaged> changed = new ArrayList<>();
-        for (MarkDamaged mark : marks) {
-            if (mark.keyPrefix() == keyPrefix) {
-                marked.add(mark.interval());
-            } else {
-                changed.add(mark);
-            }
+    /** Applies {@code change} only to the marks adjacent to {@code interval}, because writes can split a mark into thousands. */
+    private DocumentTable changeMarks(int keyPrefix, Interval interval, BiConsumer<IntervalSet, Interval> change) {
+        if (interval.isEmpty()) {
+            return this;
         }
-        change.accept(marked);
-        marked.toList().forEach(interval -> changed.add(new MarkDamaged(keyPrefix, interval)));
-        return new DocumentTable(keyPrefixes, changed);
+        TreePMap<Position, Interval> prefixMarks = getMarks(keyPrefix);
+        Position firstStart = Objects.requireNonNullElse(prefixMarks.lowerKey(interval.start()), interval.start());
+        TreePMap<Position, Interval> adjacentMarks = prefixMarks.subMap(firstStart, true, interval.end(), true);
+        IntervalSet changedMarks = IntervalSet.copyOf(adjacentMarks.values());
+        change.accept(changedMarks, interval);
+        prefixMarks = prefixMarks.minusAll(adjacentMarks.keySet());
+        for (Interval mark : changedMarks.toList()) {
+            prefixMarks = prefixMarks.plus(mark.start(), mark);
+        }
+        return new DocumentTable(
+                keyPrefixes, rows, prefixMarks.isEmpty() ? marks.minus(keyPrefix) : marks.plus(keyPrefix, prefixMarks));
+    }
+
+    private TreePMap<Position, Interval> getMarks(int keyPrefix) {
+        return marks.getOrDefault(keyPrefix, TreePMap.empty());
     }
 
     private void checkIntact(int keyPrefix, Interval interval) {

@@ -12,7 +12,8 @@ import java.util.List;
  * keeps each {@link Channel} in sequence. After {@link #stop} nothing runs. An exception from a task fails the run.
  */
 public final class EventLoop implements Scheduler {
-    private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
+    public static final long WALL_CLOCK_ORIGIN_SECOND = 1_800_000_000;
+
     private static final long MAX_DISPATCH_NANOS = 20 * MICROSECOND;
 
     private final String name;
@@ -25,11 +26,13 @@ public final class EventLoop implements Scheduler {
     private boolean isPaused;
     private boolean isClockFrozen;
     private long stallEndNanos;
+    private double utilization;
 
     /** The local time minus the simulated time or, while the clock is frozen, the local time. */
     private long clockNanos;
 
-    private long wallClockOffsetMillis = WALL_CLOCK_ORIGIN_MILLIS;
+    private long wallClockOffsetMillis = WALL_CLOCK_ORIGIN_SECOND * 1000;
+    private long maxMillisBeforeJump;
 
     public EventLoop(String name, EventQueue events, RandomSource random) {
         this.name = name;
@@ -45,6 +48,16 @@ public final class EventLoop implements Scheduler {
     }
 
     @Override
+    public double getUtilization() {
+        return utilization;
+    }
+
+    /** Sets what the node is told. It changes no delay. */
+    public void setUtilization(double utilization) {
+        this.utilization = utilization;
+    }
+
+    @Override
     public long getWallClockMillis() {
         return wallClockOffsetMillis + events.getNanos() / MILLISECOND;
     }
@@ -57,6 +70,11 @@ public final class EventLoop implements Scheduler {
     @Override
     public void schedule(long delayNanos, Runnable task) {
         scheduleAt(getNanos() + delayNanos, task);
+    }
+
+    /** Returns the highest time that the wall clock has shown. */
+    public long getMaxWallClockMillis() {
+        return Math.max(maxMillisBeforeJump, getWallClockMillis());
     }
 
     /** Returns the time of the simulation, which no clock fault affects. */
@@ -121,6 +139,7 @@ public final class EventLoop implements Scheduler {
 
     /** Moves the monotonic clock forward, and the wall clock in either direction. */
     public void jumpClock(long forwardNanos, long wallClockMillis) {
+        maxMillisBeforeJump = getMaxWallClockMillis();
         clockNanos += forwardNanos;
         wallClockOffsetMillis += wallClockMillis;
     }

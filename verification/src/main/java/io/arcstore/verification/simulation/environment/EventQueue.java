@@ -24,6 +24,7 @@ public final class EventQueue {
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long nowNanos;
     private long eventCount;
+    private long maxEventCount = MAX_EVENT_COUNT;
 
     public long getNanos() {
         return nowNanos;
@@ -33,9 +34,14 @@ public final class EventQueue {
         return eventCount;
     }
 
+    /** Gives the rest of a long measurement as many events as a whole run has. */
+    public void renewEventLimit() {
+        maxEventCount = eventCount + MAX_EVENT_COUNT;
+    }
+
     public void schedule(long delayNanos, Runnable task) {
-        if (++eventCount > MAX_EVENT_COUNT) {
-            throw new AssertionError("the run exceeded " + MAX_EVENT_COUNT + " events");
+        if (++eventCount > maxEventCount) {
+            throw new AssertionError("the run exceeded " + maxEventCount + " events");
         }
         events.add(new Event(nowNanos + Math.max(0, delayNanos), eventCount, task));
     }

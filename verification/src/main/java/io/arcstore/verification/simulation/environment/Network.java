@@ -44,6 +44,7 @@ public final class Network {
     }
 
     private NetworkConditions conditions = NetworkConditions.HEALTHY;
+    long maxIoStallNanos;
 
     public Network(Environment environment) {
         this.environment = environment;
@@ -82,6 +83,11 @@ public final class Network {
     /** Removes the delay reports from all heartbeats, as if the peers ran protocol 4, so that no node finds itself slow. */
     public void setDelayReportsHidden(boolean areHidden) {
         areDelayReportsHidden = areHidden;
+    }
+
+    /** Delays some steps of the I/O threads of every node by up to {@code nanos}, as the scheduler of a busy machine does. */
+    public void setMaxIoStallNanos(long nanos) {
+        maxIoStallNanos = nanos;
     }
 
     public NetworkConditions getConditions() {
@@ -204,7 +210,8 @@ public final class Network {
                         heartbeat.health(),
                         heartbeat.leadershipDigest(),
                         null,
-                        heartbeat.lineage())
+                        heartbeat.lineage(),
+                        heartbeat.echo())
                 : message;
     }
 

@@ -24,6 +24,7 @@ public final class NodeProcess {
     private final EventLoop loop;
     private final SimulatedDisk disk;
     private final Node endpoint;
+    private final SimulatedIoThreads ioThreads;
     private final Set<String> knownPeerIds = new LinkedHashSet<>();
     private final Map<String, Channel> peerSockets = new HashMap<>();
     private final List<Runnable> exitListeners = new ArrayList<>();
@@ -44,6 +45,8 @@ public final class NodeProcess {
                 (documents, batch) -> network.batchObserver.observeBatch(nodeId, documents, batch);
         this.endpoint = endpointFactory.apply(new NodePorts(
                 loop, random.fork(), new PeerTransport(), disk.getLog(), disk.getStore(), restartMemory, savedFiles));
+        // Seeded by the clock offset of the loop, so that it takes no value from the other generators.
+        this.ioThreads = new SimulatedIoThreads(endpoint, loop, new RandomSource(loop.getNanos()), network);
         endpoint.getRollbackDetector().setRollbackListener(peerId -> {
             throw new IllegalStateException(
                     peerId + " takes " + nodeId + " for rolled back together with its restart memory");
@@ -56,6 +59,10 @@ public final class NodeProcess {
 
     public SimulatedDisk getDisk() {
         return disk;
+    }
+
+    public SimulatedIoThreads getIoThreads() {
+        return ioThreads;
     }
 
     public Node getEndpoint() {

@@ -4,13 +4,14 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 
 import io.arcstore.model.CompressionDictionary;
 import io.arcstore.model.Interval;
-import io.arcstore.model.IntervalSet;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
-import io.arcstore.model.Stripe;
 import io.arcstore.model.Usage;
+import io.arcstore.model.row.Row;
+import io.arcstore.model.row.RowKey;
 import io.arcstore.storage.api.DocumentImport;
 import io.arcstore.storage.api.DocumentStore;
+import io.arcstore.storage.api.RowMarks;
 import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.storage.api.StoreOperation.MarkDamaged;
 import io.arcstore.storage.api.StoreOperation.TrackUsage;
@@ -27,9 +28,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An in-memory document store. A read runs later, on any version from the last one reported as written when it was
@@ -62,14 +65,21 @@ public final class SimulatedDocumentStore implements DocumentStore {
     private final List<Integer> importIndexes = new ArrayList<>();
     private final List<Integer> salvageIndexes = new ArrayList<>();
     private final List<MarkDamaged> latentDamage;
+
+    /** The purges that no flush has completed, by version. This store deletes their rows at once, but a real one may delete later ones too. */
+    private final NavigableMap<Integer, List<StoreOperation.PurgeRows>> runningPurges = new TreeMap<>();
+
     BiConsumer<DocumentTable, List<StoreOperation>> batchObserver = (_, _) -> {};
+    private @Nullable List<Runnable> heldCallbacks;
     private int visibleIndex;
     private int durableIndex;
     private int openSnapshotCount;
+    private long addedReadNanos;
 
-    SimulatedDocumentStore(StoreContent initialContent, SimulatedDisk disk) {
+    SimulatedDocumentStore(StoreContent storedContent, SimulatedDisk disk) {
         this.disk = disk;
-        this.initialContent = initialContent;
+        this.initialContent = storedContent.commitPreparedImports();
+        disk.coverage.add("imports_committed_at_a_start", storedContent.preparedImports.size());
         this.latentDamage = new ArrayList<>(initialContent.latentDamage);
         this.compactedContent = initialContent.copy();
         versions.put(0, new Version(List.of(), initialContent.documents));
@@ -95,8 +105,15 @@ public final class SimulatedDocumentStore implements DocumentStore {
                 trackedArcs.remove(untrack.arcId());
             } else if (operation instanceof StoreOperation.PutDocument put) {
                 documentBytes += put.document().json().length;
-                excludeFromLatentDamage(put);
+            } else if (operation
+                    instanceof
+                    StoreOperation.PrepareImport(
+                            SimulatedImport prepared,
+                            List<StoreOperation.MetadataChange> completion)) {
+                prepared.setCompletion(completion);
             }
+            checkRunningPurges(operation);
+            StoreContent.excludeFromDamage(latentDamage, operation);
         }
         int index = versions.lastKey() + 1;
         versions.put(index, new Version(List.copyOf(batch), documents));
@@ -108,45 +125,14 @@ public final class SimulatedDocumentStore implements DocumentStore {
 
     @Override
     public DocumentImport startImport(long arcId, int keyPrefix) {
-        List<StoreOperation.PutDocument> puts = new ArrayList<>();
-        return new DocumentImport() {
-            @Override
-            public void append(List<StoredDocument> documents, boolean isLast, Runnable onAppended) {
-                for (StoredDocument document : documents) {
-                    puts.add(new StoreOperation.PutDocument(arcId, keyPrefix, document));
-                }
-                disk.loop.post(disk.drawLatency(), onAppended);
-            }
-
-            @Override
-            public boolean isOutOfSpace() {
-                return disk.isFull();
-            }
-
-            @Override
-            public void commit() {
-                for (StoreOperation.PutDocument put : puts) {
-                    Position position = put.document().position();
-                    if (getDocuments().findDamagedInterval(keyPrefix, Interval.ofDocument(position)) == null
-                            && getDocuments().findDocument(keyPrefix, position) != null) {
-                        throw new IllegalStateException("the imported position " + position + " holds a document");
-                    }
-                }
-                importIndexes.add(versions.lastKey() + 1);
-                write(List.copyOf(puts), () -> {});
-            }
-
-            @Override
-            public void abort() {
-                puts.clear();
-            }
-        };
+        return new SimulatedImport(arcId, keyPrefix, disk, this::commitImport);
     }
 
     @Override
     public void flush(Runnable onDurable) {
         int index = versions.lastKey();
         disk.completeStoreSync(() -> {
+            runningPurges.headMap(index, true).clear();
             durableIndex = Math.max(durableIndex, index);
             removeOldVersions();
             onDurable.run();
@@ -168,6 +154,12 @@ public final class SimulatedDocumentStore implements DocumentStore {
                     return task.run(addLatentDamage(getVersion(index).documents()), index - internalCount);
                 },
                 callback);
+    }
+
+    /** An event of the loop stands for the reader thread. */
+    @Override
+    public <T> void readDetached(VersionedRead<T> task, Consumer<T> callback) {
+        readVersioned(task, callback);
     }
 
     @Override
@@ -219,19 +211,42 @@ public final class SimulatedDocumentStore implements DocumentStore {
         latentDamage.add(new MarkDamaged(keyPrefix, interval));
     }
 
+    /** Makes the rows of the owners in {@code interval} unreadable, without any sign of it. */
+    public void injectRowDamage(Interval interval) {
+        RowMarks.listKeyPrefixes().forEach(keyPrefix -> injectDamage(keyPrefix, interval));
+    }
+
     /** Returns whether any damage is latent or marked. */
     public boolean isDamaged() {
         return !latentDamage.isEmpty() || getDocuments().hasDamage();
     }
 
-    /** Changes a document without the node, as a bug or bad memory would. No checksum of a file reveals that. */
-    public void injectDivergence(StoreOperation.DocumentChange change) {
+    /** Changes a document or a row without the node, as a bug or bad memory would. No checksum of a file reveals that. */
+    public void injectDivergence(StoreOperation change) {
         addDurableVersion(getDocuments().apply(change));
     }
 
     /** Returns the documents after every batch passed to {@link #write}. */
     public DocumentTable getDocuments() {
         return versions.lastEntry().getValue().documents();
+    }
+
+    /** Delays every read, but no write and not the log. */
+    public void setAddedReadLatency(long nanos) {
+        addedReadNanos = nanos;
+    }
+
+    /** Delays the callbacks of the reads of snapshots until {@link #releaseSnapshotReads}. */
+    public void holdSnapshotReads() {
+        heldCallbacks = new ArrayList<>();
+    }
+
+    /** Returns the number of callbacks that were held. */
+    public int releaseSnapshotReads() {
+        List<Runnable> callbacks = Objects.requireNonNull(heldCallbacks);
+        heldCallbacks = null;
+        callbacks.forEach(callback -> disk.loop.post(0, callback));
+        return callbacks.size();
     }
 
     public int getOpenSnapshotCount() {
@@ -261,17 +276,32 @@ public final class SimulatedDocumentStore implements DocumentStore {
         return content;
     }
 
-    /** A document that is written after the damage goes to another file. */
-    private void excludeFromLatentDamage(StoreOperation.PutDocument put) {
-        for (MarkDamaged mark : List.copyOf(latentDamage)) {
-            if (mark.keyPrefix() == put.keyPrefix()
-                    && mark.interval().contains(put.document().position())) {
-                IntervalSet remainder = IntervalSet.copyOf(List.of(mark.interval()));
-                remainder.remove(Interval.ofDocument(put.document().position()));
-                latentDamage.remove(mark);
-                remainder.toList().forEach(part -> latentDamage.add(new MarkDamaged(mark.keyPrefix(), part)));
+    private void checkRunningPurges(StoreOperation operation) {
+        if (operation instanceof StoreOperation.PurgeRows purge) {
+            runningPurges
+                    .computeIfAbsent(versions.lastKey() + 1, _ -> new ArrayList<>())
+                    .add(purge);
+        } else if (operation instanceof StoreOperation.PutRow(Row row)
+                && runningPurges.values().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(purge -> purge.deletesRow(row.key()))) {
+            throw new IllegalStateException(
+                    "the row " + row.key() + " is written before a flush has completed its purge");
+        }
+    }
+
+    private void commitImport(List<StoreOperation> batch) {
+        for (StoreOperation operation : batch) {
+            if (operation instanceof StoreOperation.PutDocument put) {
+                Position position = put.document().position();
+                if (getDocuments().findDamagedInterval(put.keyPrefix(), Interval.ofDocument(position)) == null
+                        && getDocuments().findDocument(put.keyPrefix(), position) != null) {
+                    throw new IllegalStateException("the imported position " + position + " holds a document");
+                }
             }
         }
+        importIndexes.add(versions.lastKey() + 1);
+        write(batch, () -> {});
     }
 
     private StoreView addLatentDamage(DocumentTable documents) {
@@ -280,7 +310,7 @@ public final class SimulatedDocumentStore implements DocumentStore {
                 : new UnreadableView(documents, latentDamage, () -> verifyFiles(Long.MAX_VALUE, _ -> {}));
     }
 
-    /** Under each mark it leaves the documents from the start of the process, as the loss of a newer file would. */
+    /** Under each mark it leaves the documents or rows from the start of the process, as the loss of a newer file would. */
     private int markLatentDamage() {
         int markCount = latentDamage.size();
         for (MarkDamaged mark : latentDamage) {
@@ -288,6 +318,14 @@ public final class SimulatedDocumentStore implements DocumentStore {
                     getDocuments().apply(new StoreOperation.DeleteInterval(0, mark.keyPrefix(), mark.interval()));
             for (StoredDocument old : initialContent.documents.getDocuments(mark.keyPrefix(), mark.interval())) {
                 documents = documents.apply(new StoreOperation.PutDocument(0, mark.keyPrefix(), old));
+            }
+            if (mark.keyPrefix() == RowMarks.listKeyPrefixes().getFirst()) {
+                Predicate<RowKey> isLost = key -> mark.interval().contains(key.owner());
+                RowTable rows = documents.getRowSource().deleteRows(isLost);
+                for (Row old : initialContent.documents.getRowSource().listRows(isLost)) {
+                    rows = rows.putRow(old);
+                }
+                documents = documents.withRows(rows);
             }
             addDurableVersion(documents.apply(mark));
         }
@@ -325,13 +363,18 @@ public final class SimulatedDocumentStore implements DocumentStore {
     }
 
     private <T> void runRead(Supplier<T> task, Consumer<T> callback) {
-        disk.loop.post(disk.drawLatency() / 2, () -> {
+        disk.loop.post(addedReadNanos + disk.drawLatency() / 2, () -> {
             T result = task.get();
             disk.loop.post(disk.drawLatency() / 2, () -> callback.accept(result));
         });
     }
 
     private final class Snapshot implements StoreSnapshot {
+        @Override
+        public int getConcurrency() {
+            return 2;
+        }
+
         private final DocumentTable documents;
         private final int salvageCount = salvageIndexes.size();
         private boolean isClosed;
@@ -344,7 +387,13 @@ public final class SimulatedDocumentStore implements DocumentStore {
         @Override
         public <T> void read(Function<StoreView, T> task, Consumer<T> callback) {
             checkOpen();
-            runRead(() -> task.apply(getView()), callback);
+            runRead(() -> task.apply(getView()), result -> {
+                if (heldCallbacks == null) {
+                    callback.accept(result);
+                } else {
+                    heldCallbacks.add(() -> callback.accept(result));
+                }
+            });
         }
 
         @Override
@@ -359,7 +408,8 @@ public final class SimulatedDocumentStore implements DocumentStore {
                 return addLatentDamage(documents);
             }
             Interval everything = new Interval(Position.MIN, Position.MAX.getSubtreeEnd());
-            List<MarkDamaged> allKeyPrefixes = IntStream.rangeClosed(0, Stripe.MAX_COUNT)
+            List<MarkDamaged> allKeyPrefixes = IntStream.rangeClosed(
+                            0, RowMarks.listKeyPrefixes().getLast())
                     .mapToObj(keyPrefix -> new MarkDamaged(keyPrefix, everything))
                     .toList();
             return new UnreadableView(documents, allKeyPrefixes, () -> {});

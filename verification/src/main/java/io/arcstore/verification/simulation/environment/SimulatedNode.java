@@ -113,6 +113,11 @@ public final class SimulatedNode {
         diskNumber++;
     }
 
+    /** Deletes the files of the imports of a stopped node, as a start of release 0.3.1 does. */
+    public void removeImportFiles() {
+        image = image.withoutImportFiles();
+    }
+
     /** Kills the process, and returns an action that puts both the disk and the restart memory back, as a snapshot of the machine does. */
     public Runnable killAndSnapshotMachine() {
         kill();

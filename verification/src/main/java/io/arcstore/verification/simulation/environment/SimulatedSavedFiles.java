@@ -35,26 +35,14 @@ public final class SimulatedSavedFiles implements SavedFiles {
     }
 
     @Override
-    public void writePendingFile(String name, LineSource source) throws IOException {
-        List<Line> lines = new ArrayList<>();
-        source.emitLines(lines::addAll);
-        appendLines(name, /* isPending= */ true, lines);
-    }
-
-    @Override
-    public boolean hasFile(String name) {
-        return pendingFiles.containsKey(name) || permanentFiles.containsKey(name);
-    }
-
-    @Override
     public void keepPendingFiles(UnaryOperator<String> renamer) {
         pendingFiles.forEach((name, lines) -> permanentFiles.put(renamer.apply(name), lines));
         pendingFiles.clear();
     }
 
     @Override
-    public void deletePendingFiles(Predicate<String> nameFilter) {
-        pendingFiles.keySet().removeIf(nameFilter);
+    public void deleteFiles(boolean isPending, Predicate<String> nameFilter) {
+        (isPending ? pendingFiles : permanentFiles).keySet().removeIf(nameFilter);
     }
 
     @Override

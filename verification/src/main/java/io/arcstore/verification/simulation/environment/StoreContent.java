@@ -1,6 +1,7 @@
 package io.arcstore.verification.simulation.environment;
 
 import io.arcstore.model.Interval;
+import io.arcstore.model.IntervalSet;
 import io.arcstore.storage.api.StoreOperation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,14 +14,57 @@ final class StoreContent {
     final NavigableMap<byte[], byte[]> metadata = new TreeMap<>(Arrays::compareUnsigned);
     final NavigableMap<Long, StoreOperation.TrackUsage> trackedArcs = new TreeMap<>();
     final List<StoreOperation.MarkDamaged> latentDamage = new ArrayList<>();
+
+    /** The batch that commits each prepared import, by arc id. */
+    final NavigableMap<Long, List<StoreOperation>> preparedImports = new TreeMap<>();
+
     DocumentTable documents = DocumentTable.EMPTY;
 
     StoreContent copy() {
         StoreContent copy = new StoreContent();
         copy.metadata.putAll(metadata);
         copy.trackedArcs.putAll(trackedArcs);
+        copy.preparedImports.putAll(preparedImports);
         copy.documents = documents;
         return copy;
+    }
+
+    StoreContent copyWithDamage() {
+        StoreContent copy = copy();
+        copy.latentDamage.addAll(latentDamage);
+        return copy;
+    }
+
+    /** Returns the content that a store has once it is open. */
+    StoreContent commitPreparedImports() {
+        StoreContent content = copyWithDamage();
+        for (List<StoreOperation> batch : preparedImports.values()) {
+            DocumentTable table = content.documents;
+            for (StoreOperation operation : batch) {
+                table = table.apply(operation);
+                excludeFromDamage(content.latentDamage, operation);
+            }
+            content.apply(batch, table);
+        }
+        return content;
+    }
+
+    /** A document that is written after the damage goes to another file. */
+    static void excludeFromDamage(List<StoreOperation.MarkDamaged> latentDamage, StoreOperation operation) {
+        if (!(operation instanceof StoreOperation.PutDocument put)) {
+            return;
+        }
+        for (StoreOperation.MarkDamaged mark : List.copyOf(latentDamage)) {
+            if (mark.keyPrefix() == put.keyPrefix()
+                    && mark.interval().contains(put.document().position())) {
+                IntervalSet remainder = IntervalSet.copyOf(List.of(mark.interval()));
+                remainder.remove(Interval.ofDocument(put.document().position()));
+                latentDamage.remove(mark);
+                remainder
+                        .toList()
+                        .forEach(part -> latentDamage.add(new StoreOperation.MarkDamaged(mark.keyPrefix(), part)));
+            }
+        }
     }
 
     boolean isDamaged(int keyPrefix, Interval interval) {
@@ -47,6 +91,11 @@ final class StoreContent {
                 trackedArcs.put(track.arcId(), track);
             } else if (operation instanceof StoreOperation.UntrackUsage untrack) {
                 trackedArcs.remove(untrack.arcId());
+            } else if (operation instanceof StoreOperation.PrepareImport preparation) {
+                SimulatedImport prepared = (SimulatedImport) preparation.documents();
+                preparedImports.put(prepared.getArcId(), prepared.listCommitOperations());
+            } else if (operation instanceof StoreOperation.CancelImport cancellation) {
+                preparedImports.remove(cancellation.arcId());
             }
         }
     }

@@ -3,11 +3,17 @@ package io.arcstore.verification.simulation.environment;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.row.Row;
+import io.arcstore.model.row.RowKey;
+import io.arcstore.model.row.RowRange;
 import io.arcstore.storage.api.DamagedDataException;
 import io.arcstore.storage.api.DocumentCursor;
+import io.arcstore.storage.api.RowMarks;
+import io.arcstore.storage.api.RowSource;
 import io.arcstore.storage.api.StoreOperation.MarkDamaged;
 import io.arcstore.storage.api.StoreView;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +81,33 @@ final class UnreadableView implements StoreView {
     @Override
     public @Nullable Interval findDamagedInterval(int keyPrefix, Interval interval) {
         return documents.findDamagedInterval(keyPrefix, interval);
+    }
+
+    /** Latent damage to rows has the key prefixes of the {@link RowMarks}, and fails each read that could meet one of its owners. */
+    @Override
+    public RowSource getRowSource() {
+        return new RowSource() {
+            @Override
+            public @Nullable Row findRow(RowKey key) {
+                checkRowsReadable(Interval.ofDocument(key.owner()));
+                return documents.getRowSource().findRow(key);
+            }
+
+            @Override
+            public void visitRows(RowRange range, Predicate<Row> visitor) {
+                range.findOwners().toList().forEach(UnreadableView.this::checkRowsReadable);
+                documents.getRowSource().visitRows(range, visitor);
+            }
+        };
+    }
+
+    private void checkRowsReadable(Interval owners) {
+        if (unreadable.stream()
+                .anyMatch(mark -> RowMarks.listKeyPrefixes().contains(mark.keyPrefix())
+                        && mark.interval().overlaps(owners))) {
+            onFailure.run();
+            throw new DamagedDataException("the rows of " + owners + " are unreadable");
+        }
     }
 
     private <T> @Nullable T reportFailure(Supplier<@Nullable T> read) {

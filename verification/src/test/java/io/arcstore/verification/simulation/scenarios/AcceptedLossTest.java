@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Interval;
 import io.arcstore.node.state.Command;
-import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
+import io.arcstore.verification.simulation.WritePath;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +20,7 @@ class AcceptedLossTest extends Scenario {
     private static final String CHECKED_ORDER = ORDERS + "/1";
     private static final String ADJACENT_ORDER = ORDERS + "/2";
 
-    @Test
+    @OnBothWritePaths
     void acceptedLossOfACheckedDocumentKeepsTheAcknowledgedBatch() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         // The leader does not resolve a condition on a document above 4 KiB, so every replica evaluates it.
@@ -38,16 +40,13 @@ class AcceptedLossTest extends Scenario {
                 .awaitValue();
         cluster.runFor(2 * SECOND);
         damageOrders("n1");
+        revealDamageWithoutReplay();
         repairCalls.release();
         cluster.runFor(3 * SECOND);
 
-        // The repair of intervals reaches the suspended followers before a state transfer does.
-        MessageHold stateTransfers = holdMessages(envelope -> envelope.message() instanceof PeerMessage.Call call
-                && call.request() instanceof RepairRequest.ReadIntervals read
-                && read.includesState());
         OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true)));
         cluster.runFor(SECOND / 5);
-        stateTransfers.release();
+
         cluster.runFor(3 * SECOND);
         // The history cannot express a loss, so the lost documents are deleted before a client reads them again.
         client.write(List.of(Mutation.deleteRecursive(ORDERS))).awaitValue();
@@ -59,6 +58,7 @@ class AcceptedLossTest extends Scenario {
 
     /** A partition evaluates the patch of a large document again after the decision. */
     @Test
+    @LegacyWritePath
     void acceptedLossOfAPreparedDocumentStopsNoNode() {
         client.put(PROFILE, "{\"text\":\"" + "x".repeat(1 << 17) + "\"}").awaitValue();
         long partitionId = splitBefore(PROFILE);
@@ -87,7 +87,7 @@ class AcceptedLossTest extends Scenario {
     }
 
     /** No store has the outcome of the prepare, so the replay evaluates it without the lost document. */
-    @Test
+    @OnBothWritePaths
     void acceptedLossOfADocumentThatAReplayedPrepareChecksStopsNoNode() {
         client.setPadding(() -> 1 << 13);
         long version = client.put(CHECKED_ORDER, OLD_VALUE).awaitValue();
@@ -107,16 +107,23 @@ class AcceptedLossTest extends Scenario {
         OWNERS.forEach(nodeId -> getDisk(nodeId).dropAllUnsyncedWritesOnCrash());
         restartNodes(OWNERS);
         OWNERS.forEach(this::damageOrders);
+        revealDamageWithoutReplay();
         cluster.runFor(8 * SECOND);
 
         callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
         cluster.runFor(3 * SECOND);
-
+        if (!WritePath.isLegacy()) {
+            assertThat(client.awaitJson(ADJACENT_ORDER))
+                    .as("the put that the replay has restored")
+                    .isEqualTo(NEW_VALUE);
+        }
         // The history cannot express a loss, so the lost documents are deleted before a client reads them again.
         client.write(List.of(Mutation.deleteRecursive(ORDERS))).awaitValue();
         assertThat(client.awaitJson(BILLING)).isEqualTo(NEW_VALUE);
-        assertThat(OWNERS.stream().flatMap(nodeId -> listSavedValues(nodeId).stream()))
-                .contains(NEW_VALUE);
+        if (WritePath.isLegacy()) {
+            assertThat(OWNERS.stream().flatMap(nodeId -> listSavedValues(nodeId).stream()))
+                    .contains(NEW_VALUE);
+        }
     }
 
     private boolean hasPrepared(String nodeId, long arcId) {

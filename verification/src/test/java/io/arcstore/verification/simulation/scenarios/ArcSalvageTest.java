@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
+import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.PeerMessage;
@@ -16,6 +17,8 @@ import io.arcstore.protocol.Response;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
@@ -69,7 +72,7 @@ class ArcSalvageTest extends DamageScenario {
         assertThat(sourceIds).containsSubsequence("n3", "n3").containsOnlyOnce("n2");
     }
 
-    @Test
+    @OnBothWritePaths
     void acceptedLossSavesTheDocumentsOfAnOwnerThatIsBehindTheRetainedLog() {
         leaveOrdersOnlyOnALaggingOwner();
         assertThatThrownBy(this::compareReplicas).hasMessageContaining("applies no entry");
@@ -113,7 +116,7 @@ class ArcSalvageTest extends DamageScenario {
         deleteLostOrders();
     }
 
-    @Test
+    @OnBothWritePaths
     void putDuringASalvageIsNotEmptied() {
         OWNERS.forEach(nodeId -> damageOrders(nodeId, 20, 30));
         MessageHold saves = holdMessages(envelope -> hasCall(envelope, RepairRequest.SaveIntervals.class));
@@ -187,7 +190,7 @@ class ArcSalvageTest extends DamageScenario {
         chunks.release();
     }
 
-    @Test
+    @OnBothWritePaths
     void damageOnAllOwnersFailsOnlyItsKeyRangeUntilTheLossIsAccepted() {
         OWNERS.forEach(nodeId -> damageOrders(nodeId, 3, 5));
 
@@ -262,9 +265,13 @@ class ArcSalvageTest extends DamageScenario {
 
     /** The suspended owners commit the membership without n3, but cannot apply it. */
     @Test
+    @LegacyWritePath
     void ownerThatIsRemovedAfterTheSuspensionDoesNotBlockASalvage() {
         stopFlushedNode("n3");
         client.put(PROFILE, NEW_VALUE).awaitValue();
+        // A controller that knows the damage withdraws the move.
+        MessageHold reports = holdMessages(envelope -> hasCall(envelope, ControllerRequest.SubmitReports.class)
+                || hasCall(envelope, Request.RelayReports.class));
         damageOrders("n1", 0, 1);
         damageOrders("n2", 1, 2);
         assertThat(awaitErrorCode(patchOrders(0, 1))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
@@ -273,10 +280,18 @@ class ArcSalvageTest extends DamageScenario {
         // A new leader sends n3 no entries.
         restartNodes(List.of("n1", "n2"));
         cluster.runFor(5 * SECOND);
+        ArcReplica suspended = inspector.findReplica("n1", ARC_ID);
+        assertThat(suspended.getRaft().getLog().getMembership().getNodeIds())
+                .as("the logged owners")
+                .containsExactlyInAnyOrder("n1", "n2");
+        assertThat(suspended.findMachine().getArc().owners())
+                .as("the applied owners")
+                .contains("n3");
         cluster.getNode("n3").start();
         cluster.runFor(5 * SECOND);
 
         acceptLoss("n1");
+        reports.release();
         awaitRepair();
 
         assertThat(client.awaitJson(getOrder(1))).isEqualTo("{\"value\":1,\"patched\":true}");
@@ -316,6 +331,7 @@ class ArcSalvageTest extends DamageScenario {
     }
 
     @Test
+    @LegacyWritePath
     void entryThatSuspendsEveryReplicaIsAppliedAfterASalvage() {
         damageOrders("n1", 0, 1);
         damageOrders("n2", 1, 2);
@@ -330,15 +346,17 @@ class ArcSalvageTest extends DamageScenario {
 
     /** Without logged outcomes, the suspended owners cannot catch up. */
     @Test
+    @LegacyWritePath
     void salvageTakesNoDocumentThatItsSourceHasYetToOverwrite() {
-        disableOutcomeLogging();
+
         awaitLeader(ARC_ID, "n1");
         damageOrders("n2", 0, 1);
         damageOrders("n3", 1, 2);
         MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
         patchOrders(0, 1, 2).awaitValue();
         cluster.runFor(2 * SECOND);
-        finalizeUpgradeOnOwners();
+        restartWithoutOutcomeLogging(List.of("n2", "n3"));
+
         damageOrders("n1", 2, 4);
         repairCalls.release();
 
@@ -353,7 +371,7 @@ class ArcSalvageTest extends DamageScenario {
     }
 
     /** With the logged outcome, n2 catches up and patches its intact copy of the order that n1 has lost. */
-    @Test
+    @OnBothWritePaths
     void salvageTakesADocumentAfterItsSourceHasOverwrittenIt() {
         damageOrders("n2", 0, 1);
         damageOrders("n3", 1, 2);
@@ -391,7 +409,7 @@ class ArcSalvageTest extends DamageScenario {
     }
 
     /** n1 retains the applied entries for n3. */
-    @Test
+    @OnBothWritePaths
     void savedRecursiveDeleteIsFollowedByTheLaterPutsOfItsSubtree() {
         MessageHold entries =
                 holdMessages(envelope -> envelope.receiverId().equals("n3") && hasEntry(envelope, _ -> true));
@@ -422,6 +440,7 @@ class ArcSalvageTest extends DamageScenario {
     }
 
     @Test
+    @LegacyWritePath
     void entryThatReadsALostDocumentHasNoOutcomeUntilTheLossIsAccepted() {
         OWNERS.forEach(nodeId -> damageOrders(nodeId, 20, 30));
 
@@ -441,7 +460,7 @@ class ArcSalvageTest extends DamageScenario {
                 .awaitValue();
     }
 
-    @Test
+    @OnBothWritePaths
     void acceptedLossDoesNotChangeTheOutcomeOfAnAcknowledgedWrite() {
         long version =
                 getStore("n1").getDocuments().findDocument(0, getPosition(1)).version();
@@ -453,6 +472,7 @@ class ArcSalvageTest extends DamageScenario {
         client.write(mutations).awaitValue();
         cluster.runFor(2 * SECOND);
         damageOrders("n1", 1, 2);
+        revealDamageWithoutReplay();
         repairCalls.release();
         cluster.runFor(3 * SECOND);
 
@@ -468,7 +488,7 @@ class ArcSalvageTest extends DamageScenario {
     }
 
     /** No log has the outcome of a single patch, so an owner that has not applied it must not take its result as its input. */
-    @Test
+    @OnBothWritePaths
     void salvageStartsFromTheOwnerThatHasAppliedASinglePatch() {
         client.setPadding(() -> 1 << 13);
         long version = client.put(getOrder(1), OLD_VALUE).awaitValue();
@@ -482,6 +502,7 @@ class ArcSalvageTest extends DamageScenario {
                 .awaitValue();
         cluster.runFor(2 * SECOND);
         damageOrders("n1", 5, 6);
+        revealDamageWithoutReplay();
         repairCalls.release();
         cluster.runFor(3 * SECOND);
 
@@ -494,6 +515,7 @@ class ArcSalvageTest extends DamageScenario {
     }
 
     @Test
+    @LegacyWritePath
     void replicaThatIsSuspendedBeforeASplitKeepsTheLastIntactCopy() {
         MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
         damageOrders("n3", 0, 1);
@@ -512,6 +534,55 @@ class ArcSalvageTest extends DamageScenario {
 
         assertThat(listSavedValues("n3")).isEqualTo(listValues(7, 8));
         deleteLostOrders();
+    }
+
+    @Test
+    void batchThatNoOwnerCanEvaluateIsRefusedAndSucceedsAfterASalvage() {
+        damageOrders("n1", 0, 1);
+        damageOrders("n2", 1, 2);
+        damageOrders("n3", 2, 3);
+        assertThat(awaitErrorCode(patchOrders(0, 1, 2))).isEqualTo(ErrorCode.DATA_DAMAGED);
+
+        acceptLoss("n1");
+        awaitRepair();
+
+        assertThat(awaitValues(readOrders())).isEqualTo(listValues(0, ORDER_COUNT));
+        patchOrders(0, 1, 2).awaitValue();
+    }
+
+    @Test
+    void conditionOnALostDocumentRefusesOnlyItsOwnWriteUntilTheLossIsAccepted() {
+        OWNERS.forEach(nodeId -> damageOrders(nodeId, 20, 30));
+        List<Mutation> insertions = IntStream.of(19, 20, 21)
+                .mapToObj(index -> Mutation.put(getOrder(index), NEW_VALUE).withIfAbsent())
+                .toList();
+        assertThat(awaitErrorCode(client.write(insertions))).isEqualTo(ErrorCode.DATA_DAMAGED);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+
+        acceptLoss("n3");
+        awaitRepair();
+
+        assertThat(client.awaitJson(getOrder(19))).isNull();
+        client.write(insertions).awaitValue();
+    }
+
+    @Test
+    void largePatchThatItsSourceHasSkippedIsNotUndoneByASalvage() {
+        client.put(getOrder(1), "{\"text\":\"" + "x".repeat(1 << 17) + "\"}").awaitValue();
+        cluster.runFor(2 * SECOND);
+        MessageHold repairCalls = holdMessages(envelope -> hasCall(envelope, RepairRequest.ReadIntervals.class));
+        damageOrders("n2", 1, 2);
+        damageOrders("n3", 4, 5);
+        patchOrders(1).awaitValue();
+        cluster.runFor(2 * SECOND);
+        damageOrders("n1", 1, 2);
+        repairCalls.release();
+
+        acceptLoss("n2");
+        awaitRepair();
+
+        assertThat(sumCounters("emptied_ranges")).isZero();
+        assertThat(client.awaitJson(getOrder(1))).endsWith(",\"patched\":true}");
     }
 
     /** The controller cannot end the move until the healing, so n3 keeps a replica that gets no more entries. Returns the new owners. */

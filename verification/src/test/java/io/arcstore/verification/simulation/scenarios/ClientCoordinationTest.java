@@ -316,8 +316,8 @@ class ClientCoordinationTest extends Scenario {
     private Request.Read createStep(Kind kind, long rank) {
         Arc arc = inspector.getArc(BILLING);
         Scan scan = new Scan(Interval.ofDocument(inspector.getPosition(BILLING)), false, 1, Integer.MAX_VALUE);
-        PartitionStep step =
-                new PartitionStep(kind, arc.splitEpoch(), rank, Long.MAX_VALUE, rank, Long.MAX_VALUE, true);
+        PartitionStep step = new PartitionStep(
+                kind, arc.splitEpoch(), rank, Long.MAX_VALUE, rank, Long.MAX_VALUE, true, true, false, List.of());
         return new Request.Read(arc.id(), arc.getEpoch(), inspector.getPosition(ROOT), List.of(scan), step);
     }
 

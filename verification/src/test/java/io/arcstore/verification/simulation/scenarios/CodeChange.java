@@ -9,9 +9,11 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Rewrites each call of the method {@code calleeName} in the bytecode of one class. */
 record CodeChange(String className, String calleeName, BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
@@ -36,14 +38,27 @@ record CodeChange(String className, String calleeName, BiConsumer<CodeBuilder, I
                         call.opcode(), call.owner().asSymbol(), newCalleeName, call.typeSymbol(), call.isInterface()));
     }
 
-    /** Replaces the calls of an instance method, whose only argument is a {@link Runnable}, by running that argument. */
+    /** Replaces the calls of an instance method, whose last argument is a {@link Runnable}, by running that argument. */
     static CodeChange runCallbackAtOnce(String className, String calleeName) {
+        return new CodeChange(className, calleeName, (code, call) -> {
+            code.invokeinterface(Runnable.class.describeConstable().orElseThrow(), "run", ConstantDescs.MTD_void);
+            call.typeSymbol().parameterList().reversed().stream().skip(1).forEach(type -> popValue(code, type));
+            code.pop();
+        });
+    }
+
+    /** Passes null to the last argument of the calls, which is a {@link Consumer}, before it makes them. */
+    static CodeChange notifyBeforeCall(String className, String calleeName) {
         return new CodeChange(
                 className,
                 calleeName,
-                (code, _) -> code.invokeinterface(
-                                Runnable.class.describeConstable().orElseThrow(), "run", ConstantDescs.MTD_void)
-                        .pop());
+                (code, call) -> code.dup()
+                        .aconst_null()
+                        .invokeinterface(
+                                Consumer.class.describeConstable().orElseThrow(),
+                                "accept",
+                                MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_Object))
+                        .with(call));
     }
 
     byte[] applyTo(byte[] classBytes) {

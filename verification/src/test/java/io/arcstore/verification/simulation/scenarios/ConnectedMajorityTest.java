@@ -48,7 +48,6 @@ class ConnectedMajorityTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("the error of the write")
     void clientWritesWhileOnlyTheNodesReachTheLeader() {
         assertWriteSucceeds(createClientOf("n2", "n3"));
     }

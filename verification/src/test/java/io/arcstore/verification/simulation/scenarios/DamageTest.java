@@ -9,17 +9,17 @@ import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the document stores (P9). */
 class DamageTest extends DamageScenario {
-    @Test
+    @OnBothWritePaths
     void twoDamagedReplicasAreRebuiltFromTheThird() {
         damageOrders("n1", 0, 6);
         damageOrders("n2", 3, 9);
@@ -30,7 +30,7 @@ class DamageTest extends DamageScenario {
         assertThat(sumCounters("snapshots_installed")).isEqualTo(2);
     }
 
-    @Test
+    @OnBothWritePaths
     void rebuiltReplicaKeepsTheEntriesThatItAcknowledgedAfterTheSnapshot() {
         cluster.getNode("n3").kill();
         damageOrders("n2", 0, 1);
@@ -50,7 +50,7 @@ class DamageTest extends DamageScenario {
     }
 
     /** The simulated store leaves the documents from the start of its process under a mark. */
-    @Test
+    @OnBothWritePaths
     void repairDoesNotBringBackADeletedDocument() {
         getStore("n1").flush(() -> {});
         cluster.runFor(SECOND);
@@ -65,7 +65,7 @@ class DamageTest extends DamageScenario {
         assertThat(awaitValues(readOrders())).isEqualTo(listValues(1, ORDER_COUNT));
     }
 
-    @Test
+    @OnBothWritePaths
     void ownerThatBecomesIntactBeforeTheLastReplyPreventsAReportedLoss() {
         MessageHold replies = holdMessages(envelope -> envelope.senderId().equals("n3")
                 && envelope.receiverId().equals("n1")
@@ -103,7 +103,7 @@ class DamageTest extends DamageScenario {
     }
 
     /** Reads of the root wait for the outcome of the batch, which only a leader that has applied it can log. */
-    @Test
+    @OnBothWritePaths
     void suspendedLeaderHandsOverBeforeItsRebuildEnds() {
         holdMessagesTo("n1", PeerMessage.SnapshotChunk.class);
         damageOrders("n1", 1, 2);
@@ -115,7 +115,7 @@ class DamageTest extends DamageScenario {
         client.put(PROFILE, NEW_VALUE).awaitValue();
     }
 
-    @Test
+    @OnBothWritePaths
     void patchAfterAPutOfALostDocumentIsAppliedAlsoInTheSameRun() {
         OWNERS.forEach(nodeId -> damageOrders(nodeId, 1, 2));
         MessageHold entries = holdEntries();
@@ -129,11 +129,12 @@ class DamageTest extends DamageScenario {
         assertThat(awaitErrorCode(put)).isNull();
         assertThat(awaitErrorCode(patch)).isNull();
         OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
+        cluster.runFor(3 * SECOND);
         callNode("n1", new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
         awaitRepair();
     }
 
-    @Test
+    @OnBothWritePaths
     void laggingReplicaKeepsItsDocumentsUntilASnapshotIsComplete() {
         cluster.getNode("n3").setPaused(true);
         isolateNodes("n3");
@@ -153,7 +154,7 @@ class DamageTest extends DamageScenario {
         assertThat(getStore("n3").getDocuments().getDocumentCount()).isEqualTo(ORDER_COUNT + 1);
     }
 
-    @Test
+    @OnBothWritePaths
     void controllerContinuesAfterDamageToItsTopology() {
         getStore("n6").injectDamage(0, Arc.CONTROLLER_EXTENT.interval());
 

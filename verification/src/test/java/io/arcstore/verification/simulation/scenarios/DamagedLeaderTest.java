@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Interval;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.node.state.Integrity;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.ScrubRequest;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DamagedLeaderTest extends DamageScenario {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
+    @LegacyWritePath
     void intactOwnerTakesAndKeepsTheLeadership(int damagedCount) {
         markWithoutRebuild(OWNERS.subList(0, damagedCount));
 
@@ -30,6 +32,7 @@ class DamagedLeaderTest extends DamageScenario {
     }
 
     @Test
+    @LegacyWritePath
     void leadershipIsStableIfAllOwnersAreDamaged() {
         markWithoutRebuild(OWNERS);
 
@@ -41,7 +44,6 @@ class DamagedLeaderTest extends DamageScenario {
     }
 
     @Test
-    @ExpectedFailure("error of the put")
     void putSucceedsAfterAPatchThatNoOwnerCanApply() {
         MessageHold sources = markWithoutRebuild(List.of("n1"));
         damageOrders("n2", 2, 3);
@@ -56,13 +58,40 @@ class DamagedLeaderTest extends DamageScenario {
         assertThat(errorCode).as("error of the put").isNull();
     }
 
-    @Test
+    @OnBothWritePaths
     void participantOfABatchTransfersItsLeadership() {
         long childId = splitBefore(getOrder(1));
         cluster.runFor(5 * SECOND);
         markWithoutRebuild(List.of(inspector.findLeader(childId)));
 
         assertThat(awaitErrorCode(patchOrders(0, 5))).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void leaderEvaluatesIntactDocumentsAndHandsOverForADamagedOne(int damagedCount) {
+        markWithoutRebuild(OWNERS.subList(0, damagedCount));
+
+        assertThat(awaitErrorCode(patchOrders(5))).isNull();
+        assertThat(awaitErrorCode(patchOrders(1))).isNull();
+
+        assertThat(inspector.findLeader(ARC_ID)).isIn(OWNERS.subList(damagedCount, OWNERS.size()));
+        // The logged result of the patch has replaced the damaged document, so the leadership returns.
+        awaitRepair();
+        awaitLeader(ARC_ID, "n1");
+        assertPutsSucceedInOneTerm();
+    }
+
+    @Test
+    void onlyWritesThatReadTheDamageFailIfAllOwnersAreDamaged() {
+        markWithoutRebuild(OWNERS);
+
+        assertThat(awaitErrorCode(patchOrders(5))).isNull();
+        assertThat(awaitErrorCode(patchOrders(1))).isNotNull();
+
+        assertPutsSucceedInOneTerm();
+        client.put(getOrder(1), NEW_VALUE).awaitValue();
+        awaitRepair();
     }
 
     /** Holds the replies that name a snapshot source, which delays the rebuild as a queue of other arcs does. */

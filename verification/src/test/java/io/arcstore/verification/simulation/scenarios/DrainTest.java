@@ -5,18 +5,20 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.ControllerResponse;
 import io.arcstore.protocol.Response;
 import io.arcstore.raft.RaftMessage;
+import io.arcstore.routing.Document;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.Operator;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 
 class DrainTest extends Scenario {
-    @Test
+    @OnBothWritePaths
     void deadBystanderDoesNotStopAMoveButBlocksTheResume() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         cluster.getNode("n5").kill();
@@ -28,7 +30,37 @@ class DrainTest extends Scenario {
         assertThat(awaitResumeBlockers()).containsExactly("n5");
     }
 
-    @Test
+    @OnBothWritePaths
+    void exportIsCompleteByTheRoutesBetweenASplitAndALaterFence() {
+        client.put(BILLING, OLD_VALUE).awaitValue();
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        long initialRevision = inspector.getArc(PROFILE).revision();
+        restartNodes(OWNERS, () -> {
+            operator.requestRangeSplit(PROFILE).awaitValue();
+            operator.requestDrain(OWNERS).awaitValue();
+        });
+        MessageHold secondChange = holdMessages(envelope -> hasEntry(envelope, _ -> true)
+                && inspector
+                                .findReplica(envelope.senderId(), ARC_ID)
+                                .findMachine()
+                                .getArc()
+                                .revision()
+                        > initialRevision);
+        cluster.waitUntil(
+                "the topology has the first change",
+                () -> cluster.getTopology().getPlacement(ARC_ID).arc().revision() > initialRevision);
+        Topology intermediate = cluster.getTopology();
+        secondChange.release();
+        operator.awaitDrain(OWNERS);
+        cluster.awaitHealthy();
+
+        SimulatedClient staleClient = cluster.createClient();
+        staleClient.getProcess().getRouter().adoptTopology(intermediate);
+
+        assertThat(staleClient.awaitExport()).map(Document::getPath).containsExactly(BILLING, PROFILE);
+    }
+
+    @OnBothWritePaths
     void pausedLeaderOnTheOldEpochBlocksTheResumeAndAcceptsNoWrite() {
         SimulatedClient staleClient = createClientOf("n1");
         getLoop("n1").setPaused(true);
@@ -45,7 +77,7 @@ class DrainTest extends Scenario {
         assertThat(awaitErrorCode(write)).isEqualTo(ErrorCode.DRAINING);
     }
 
-    @Test
+    @OnBothWritePaths
     void drainWaitsForAWriteThatIsStalledAfterItsEpochCheck() {
         MessageHold entries = holdEntries();
         client.setTimeout(30 * SECOND);
@@ -60,7 +92,7 @@ class DrainTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
 
-    @Test
+    @OnBothWritePaths
     void writeStalledOnADeposedLeaderDoesNotLandAfterTheDrain() {
         MessageHold entries = holdMessages(
                 envelope -> envelope.senderId().equals("n1") && envelope.carries(RaftMessage.Append.class));
@@ -75,7 +107,7 @@ class DrainTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isNull();
     }
 
-    @Test
+    @OnBothWritePaths
     void drainOfAllNodesSurvivesARestartOfAll() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         operator.awaitDrain(cluster.getNodeIds());

@@ -12,7 +12,7 @@ import io.arcstore.protocol.ReplicaStatus;
 import io.arcstore.protocol.Request;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.RaftMessage;
-import io.arcstore.server.gateway.json.StatusSummary;
+import io.arcstore.server.health.StatusSummary;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import java.util.Objects;

@@ -3,15 +3,10 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.Interval;
-import io.arcstore.model.testing.ExpectedFailure;
-import io.arcstore.protocol.Request;
-import io.arcstore.protocol.Response;
-import io.arcstore.protocol.Scan;
 import io.arcstore.routing.Page;
 import io.arcstore.routing.Subring;
+import io.arcstore.routing.SubringResult;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
@@ -90,10 +85,6 @@ class ExpensiveReadTest extends Scenario {
     @CsvSource({"false, UNSPLIT", "true, UNSPLIT", "false, RANGES", "true, RANGES", "false, STRIPES", "true, STRIPES"})
     void cursorsOfAShallowReadYieldEachChildOnce(boolean isDescending, Layout layout) {
         storeDeepDocuments(layout, 30_000);
-        addDiskLatency(20 * MILLISECOND);
-        assertThat(readChildren(isDescending, null).subrings().getFirst().documents())
-                .as("a read that fits its timeout")
-                .hasSize(31);
         addDiskLatency(100 * MILLISECOND);
 
         List<Page> pages = new ArrayList<>(List.of(readChildren(isDescending, null)));
@@ -143,9 +134,8 @@ class ExpensiveReadTest extends Scenario {
         assertThat(pages).noneMatch(CompletableFuture::isCompletedExceptionally);
     }
 
-    /** Each slice of a scan is one read of the store. See journal/repeated-shallow-scans.md. */
+    /** Each slice of a scan is one read of the store. */
     @Test
-    @ExpectedFailure("slices of the concurrent reads")
     void concurrentShallowReadsOfASplitRootRepeatNoScans() {
         storeDeepDocuments(Layout.STRIPES, 10_000);
         long singleReadCount = countSlicesOfShallowReads(1);
@@ -157,9 +147,9 @@ class ExpensiveReadTest extends Scenario {
     }
 
     @Test
-    void shallowReadThatNeedsMostOfItsTimeoutHasNoCursor() {
-        storeDeepDocuments(Layout.UNSPLIT, 10_000);
-        addDiskLatency(90 * MILLISECOND);
+    void shallowReadWithinTheWorkLimitHasNoCursorOnSlowDisks() {
+        storeDeepDocuments(Layout.UNSPLIT, 2000);
+        addDiskLatency(400 * MILLISECOND);
         long startNanos = getNanos();
 
         Page page = readChildren(false, null);
@@ -168,9 +158,7 @@ class ExpensiveReadTest extends Scenario {
         assertThat(getNanos() - startNanos).isGreaterThan(3000 * MILLISECOND);
     }
 
-    /** See journal/limits-of-partial-results.md. */
     @Test
-    @ExpectedFailure("no result from arc .* within 1\\d\\d ms")
     void shallowReadOfASplitRootWithAShortTimeoutGetsACursor() {
         storeDeepDocuments(Layout.STRIPES, 10_000);
         addDiskLatency(10 * MILLISECOND);
@@ -180,9 +168,7 @@ class ExpensiveReadTest extends Scenario {
         assertThat(awaitPage(page).subrings()).hasSize(3).allMatch(subring -> subring.cursor() != null);
     }
 
-    /** See journal/limits-of-partial-results.md. */
     @Test
-    @ExpectedFailure("no result from arc .* within 4\\d{3} ms")
     void shallowSubringsBesideALargeDocumentGetCursors() {
         storeDeepDocuments(Layout.STRIPES, 10_000);
         client.setPadding(() -> 200 << 10);
@@ -194,45 +180,33 @@ class ExpensiveReadTest extends Scenario {
         assertThat(awaitPage(startRead(subrings)).subrings()).hasSize(100);
     }
 
-    /** See journal/limits-of-partial-results.md. */
     @Test
-    @ExpectedFailure("duration of the last read")
-    void equalReadIsNotSuspendedAtTheDeadlineOfAnEarlierOne() {
+    void equalReadIsNotSuspendedEarlierBesideAnOlderOne() {
         storeDeepDocuments(Layout.STRIPES, 10_000);
-        addDiskLatency(20 * MILLISECOND);
         List<Subring> subrings = createShallowSubrings(50);
-        var _ = startRead(subrings);
-        cluster.runFor(100 * MILLISECOND);
-        var _ = startRead(subrings);
-        cluster.runFor(3400 * MILLISECOND);
-        long startNanos = getNanos();
+        List<String> cursors = listCursors(awaitPage(startRead(subrings)));
+        addDiskLatency(20 * MILLISECOND);
+        var _ = startRead(subrings, 300 * MILLISECOND);
+        cluster.runFor(10 * MILLISECOND);
+        var _ = startRead(subrings, 300 * MILLISECOND);
 
-        Page page = awaitPage(startRead(subrings));
-
-        assertThat(page.subrings()).anyMatch(subring -> subring.cursor() != null);
-        assertThat(getNanos() - startNanos).as("duration of the last read").isGreaterThan(3000 * MILLISECOND);
+        assertThat(listCursors(awaitPage(startRead(subrings))))
+                .doesNotContainNull()
+                .isEqualTo(cursors);
     }
 
-    /** A client of 0.3.0 states no remaining timeout, and cannot decode a suspension. */
     @ParameterizedTest
     @EnumSource
-    void readOfAnOlderClientIsNeverSuspended(Layout layout) {
+    void shallowReadEndsAtTheSameKeyOnSlowDisks(Layout layout) {
         storeDeepDocuments(layout, 10_000);
+        List<String> cursors = listCursors(readChildren(false, null));
         addDiskLatency(70 * MILLISECOND);
-        Arc arc = inspector.getArc(ROOT);
-        Scan children = new Scan(Interval.ofSubtree(inspector.getPosition(ORDERS)), false, 100, 4);
-        long startNanos = getNanos();
 
-        Response response = callNode(
-                "n1", new Request.Read(arc.id(), arc.getEpoch(), inspector.getPosition(ROOT), List.of(children)));
+        assertThat(listCursors(readChildren(false, null))).doesNotContainNull().isEqualTo(cursors);
+    }
 
-        assertThat(response.requireType(Response.ReadResult.class).results())
-                .singleElement()
-                .satisfies(result -> {
-                    assertThat(result.suspension()).isNull();
-                    assertThat(result.documents()).hasSize(11);
-                });
-        assertThat(getNanos() - startNanos).isGreaterThan(2500 * MILLISECOND);
+    private static List<String> listCursors(Page page) {
+        return page.subrings().stream().map(SubringResult::cursor).toList();
     }
 
     /** Only every 997th order has a document of its own. */

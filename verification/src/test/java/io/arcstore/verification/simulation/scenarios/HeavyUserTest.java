@@ -116,6 +116,20 @@ class HeavyUserTest extends Scenario {
     }
 
     @Test
+    void largePatchDoesNotWaitForItsOwnCharge() {
+        client.put(BILLING, OLD_VALUE).awaitValue();
+        servePages(50);
+
+        Reply<Long> write =
+                client.write(List.of(Mutation.patch(BILLING, "{\"text\":\"" + "x".repeat(3 << 20) + "\"}")));
+        // One charge for this write takes 750 ms.
+        servePages(400);
+
+        assertThat(write.isDone()).isTrue();
+        write.awaitValue();
+    }
+
+    @Test
     void writeKeepsItsQueuePositionAcrossASplit() {
         SimulatedClient laterWriter = createClientOf("n1", "n2", "n3");
         laterWriter.put(BILLING, OLD_VALUE).awaitValue();

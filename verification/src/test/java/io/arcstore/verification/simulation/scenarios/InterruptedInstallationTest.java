@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A lagging replica has the last intact copy of a document when the last chunk of a snapshot reaches it. */
 class InterruptedInstallationTest extends Scenario {
@@ -35,24 +39,51 @@ class InterruptedInstallationTest extends Scenario {
         getDisk("n3").setAddedFlushLatency(200 * MILLISECOND);
         lastChunk.release();
         cluster.waitUntil("n3 has deleted its documents", () -> !hasIntactProfile("n3"));
-        cluster.waitUntil("n3 has committed the import", () -> hasIntactProfile("n3"));
     }
 
-    @Test
-    void completeInstallationKeepsTheLastIntactCopy() {
-        cluster.runFor(2 * SECOND);
+    /** Each of the two flushes takes a little over 200 ms. The last crash follows the installation. */
+    static Stream<Arguments> listCrashes() {
+        return IntStream.concat(IntStream.rangeClosed(0, 25), IntStream.of(100))
+                .boxed()
+                .flatMap(step -> Stream.of(Arguments.of(20 * step, true), Arguments.of(20 * step, false)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCrashes")
+    void crashAtAnyStepKeepsTheLastIntactCopy(int delayMillis, boolean dropsAllUnsyncedWrites) {
+        cluster.runFor(delayMillis * MILLISECOND);
+        if (dropsAllUnsyncedWrites) {
+            getDisk("n3").dropAllUnsyncedWritesOnCrash();
+        }
 
         assertCopySurvivesAPowerCut();
     }
 
     @Test
-    @ExpectedFailure("the nodes with an intact copy")
-    void interruptedInstallationKeepsTheLastIntactCopy() {
+    void restartCompletesTheInstallationWithoutAnotherSnapshot() {
+        cluster.waitUntil("n3 has committed the import", () -> hasIntactProfile("n3"));
+        getDisk("n3").dropAllUnsyncedWritesOnCrash();
+        holdMessagesTo("n3", PeerMessage.SnapshotChunk.class);
+
+        restartNodes(List.of("n3"));
+        cluster.runFor(SECOND);
+
+        assertThat(inspector
+                        .findReplica("n3", ARC_ID)
+                        .findMachine()
+                        .getResults()
+                        .getRequestCount())
+                .isEqualTo(inspector
+                        .findReplica("n1", ARC_ID)
+                        .findMachine()
+                        .getResults()
+                        .getRequestCount())
+                .isPositive();
+        healCluster();
         assertCopySurvivesAPowerCut();
     }
 
     private void assertCopySurvivesAPowerCut() {
-        getDisk("n3").dropAllUnsyncedWritesOnCrash();
         restartNodes(List.of("n3"));
         cluster.runFor(5 * SECOND);
         List<String> nodeIds = OWNERS.stream().filter(this::hasIntactProfile).toList();

@@ -5,17 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.node.port.ReplyChannel;
-import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 
 /** A write across partitions that is logged in time, but prepared after its call has ended, overwrites no later write. */
 class LateTransactionTest extends OutcomeScenario {
@@ -43,15 +41,12 @@ class LateTransactionTest extends OutcomeScenario {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         cluster.awaitHealthy();
         client.put(BILLING, OLD_VALUE).awaitValue();
-        prepares = holdMessages(envelope -> hasCall(envelope, PartitionRequest.PrepareParticipant.class));
+        prepares = holdMessages(Scenario::hasPrepare);
     }
 
-    @Test
+    @OnBothWritePaths
     void newLeaderAbortsABatchWhoseCallHasEnded() {
-        assertNewLeaderAbortsLateBatch();
-    }
 
-    private void assertNewLeaderAbortsLateBatch() {
         client.setTimeout(5 * SECOND);
         Reply<Long> batch = startBatch();
         OWNERS.forEach(nodeId -> cluster.getNode(nodeId).kill());
@@ -60,16 +55,7 @@ class LateTransactionTest extends OutcomeScenario {
         assertLaterPutSurvives(PROFILE);
     }
 
-    /** Earlier releases have no abort that a retry may repeat. */
-    @Test
-    @ExpectedFailure("the later put")
-    void newLeaderAbortsALateBatchBeforeTheFinalization() {
-        restartOwnersBeforeFinalization();
-
-        assertNewLeaderAbortsLateBatch();
-    }
-
-    @Test
+    @OnBothWritePaths
     void retryCommitsABatchThatANewLeaderHasAborted() {
         Reply<Long> batch = startBatch();
         cluster.getNode("n1").kill();
@@ -79,7 +65,7 @@ class LateTransactionTest extends OutcomeScenario {
         assertThat(client.awaitJson(PROFILE)).isEqualTo(createValue(1));
     }
 
-    @Test
+    @OnBothWritePaths
     void leaderAbortsARecursiveDeleteWhoseVotesArriveAfterItsDeadline() {
         Arc arc = inspector.getArc(ROOT);
         var deletion = new io.arcstore.protocol.Mutation(

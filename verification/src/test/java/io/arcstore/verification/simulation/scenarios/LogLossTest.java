@@ -12,6 +12,8 @@ import io.arcstore.raft.LogPosition;
 import io.arcstore.raft.RaftLog;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.SimulatedNode;
@@ -97,6 +99,7 @@ class LogLossTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void coordinatorSavesALostPartOfABatchBeforeItsNextCheckpoint() {
         restartWithLostLogRecords(writeUnflushedBatchPart(), countLogRecords(OTHER_NODES));
         cluster.runFor(90 * SECOND);
@@ -111,7 +114,7 @@ class LogLossTest extends Scenario {
     }
 
     /** The coordinator cannot distinguish this outage from one with intact logs, in which the erasure deadline applies. */
-    @Test
+    @OnBothWritePaths
     void partOfABatchThatIsLostAfterTheCheckpointOfItsCoordinatorStopsItsPartition() {
         Map<String, Integer> startIndexes = writeUnflushedBatchPart();
         Map<String, Integer> endIndexes = countLogRecords(OTHER_NODES);

@@ -7,6 +7,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.Response;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Without damage, the second entry of a conditional write changes no answer. */
+@LegacyWritePath
 class LoggedOutcomeTest extends OutcomeScenario {
     /** More than the waiters at which a replica is overloaded. */
     private static final int BURST_WRITE_COUNT = 4200;
@@ -76,7 +78,13 @@ class LoggedOutcomeTest extends OutcomeScenario {
 
         Reply<Response> capture = operator.callNode(
                 "n1",
-                new BackupRequest.CaptureArc(ARC_ID, inspector.getArc(ROOT).extent(), 1, 0, /* isRetained= */ true));
+                new BackupRequest.CaptureArc(
+                        ARC_ID,
+                        inspector.getArc(ROOT).extent(),
+                        1,
+                        0,
+                        /* isRetained= */ true,
+                        /* appliesIntents= */ true));
         cluster.runFor(50 * MILLISECOND);
         assertThat(capture.isDone()).isFalse();
 
@@ -106,13 +114,15 @@ class LoggedOutcomeTest extends OutcomeScenario {
         assertThat(burst).extracting(Scenario::awaitErrorCode).containsOnly(ErrorCode.CONDITION_FAILED);
     }
 
-    /** The log of the arc can be ahead of the topology of its leader, and the controller may be down. */
     @Test
-    void leaderThatHasMissedTheFinalizationLogsOutcomes() {
-        restartOwnersBeforeFinalization();
+    void arcFromARelease020DirectoryStartsToLogOutcomes() {
+        flushStores();
+        restartWithoutOutcomeLogging(OWNERS);
+        cluster.awaitHealthy();
 
-        Reply<Long> batch = write(Mutation.check(BILLING).withIfAbsent(), Mutation.put(PROFILE, NEW_VALUE));
+        write(Mutation.check(BILLING).withIfAbsent(), Mutation.put(PROFILE, NEW_VALUE))
+                .awaitValue();
 
-        assertThat(awaitErrorCode(batch)).isNull();
+        assertThat(getCounter(inspector.findLeader(ARC_ID), "logged_outcomes")).isEqualTo(1);
     }
 }

@@ -5,14 +5,13 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
-import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
-import io.arcstore.storage.api.StoreOperation;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.DiskImage;
@@ -41,12 +40,8 @@ class LostCommitsTest extends OutcomeScenario {
         client.put(PROFILE, OLD_VALUE).awaitValue();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void lostVersionIsNotUsedAgain(boolean isFinalized) {
-        if (!isFinalized) {
-            restartOwnersBeforeFinalization();
-        }
+    @Test
+    void lostVersionIsNotUsedAgain() {
         AtomicLong lostVersion = new AtomicLong();
         loseEntries(OWNERS, () -> lostVersion.set(putValue(PROFILE, 1)));
         acceptLogLoss();
@@ -118,44 +113,16 @@ class LostCommitsTest extends OutcomeScenario {
         assertThat(version).as("the version after the override").isGreaterThan(lostVersion);
     }
 
-    @Test
+    @OnBothWritePaths
     void partitionsAcceptBatchesOfARewoundCoordinator() {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         assertBatchSucceedsAfterLostBatches();
     }
 
-    @Test
-    void partitionsAcceptBatchesOfACoordinatorThatWasRewoundBeforeTheFinalization() {
-        moveArc(splitBefore(PROFILE), OTHER_NODES);
-        checker.awaitIdle();
-        restartOwnersBeforeFinalization();
-        assertBatchSucceedsAfterLostBatches();
-    }
-
-    @Test
-    void arcWithTwoEmptiedOwnersWaitsForAnOverrideBeforeTheFinalization() {
-        moveArc(splitBefore(PROFILE), OTHER_NODES);
-        checker.awaitIdle();
-        restartOwnersBeforeFinalization();
-        cluster.getNode("n3").kill();
-        IntStream.range(0, 9).forEach(number -> writeBatch(number).awaitValue());
-        checker.allowLostCommits();
-        List.of("n1", "n2").forEach(this::eraseDisk);
-        OWNERS.forEach(nodeId -> cluster.getNode(nodeId).start());
-        cluster.runFor(10 * SECOND);
-        assertThat(inspector.findLeader(ARC_ID))
-                .as("the leader before the override")
-                .isNull();
-
-        acceptLogLoss();
-
-        writeBatch(10).awaitValue();
-    }
-
-    @Test
+    @OnBothWritePaths
     void partitionAbortsAndSavesABatchThatItsCoordinatorHasLost() {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        MessageHold finishes = holdMessages(Scenario::hasFinish);
         loseEntries(OWNERS, () -> writeBatch(1).awaitCompletion());
         finishes.stopCapturing();
         acceptLogLoss();
@@ -167,10 +134,10 @@ class LostCommitsTest extends OutcomeScenario {
         assertThat(listSavedValues("n4")).containsExactly(createValue(1));
     }
 
-    @Test
+    @OnBothWritePaths
     void partitionThatHasLostTheEndOfABatchIsUnlocked() {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        MessageHold finishes = holdMessages(Scenario::hasFinish);
         writeBatch(1);
         awaitHeldMessage(finishes);
         loseEntries(OTHER_NODES, finishes::release);
@@ -183,6 +150,7 @@ class LostCommitsTest extends OutcomeScenario {
     }
 
     @Test
+    @LegacyWritePath
     void partOfABatchThatOnlyTheLogOfItsCoordinatorHoldsIsSaved() {
         moveArc(splitBefore(PROFILE), OTHER_NODES);
         loseEntries(OTHER_NODES, () -> writeBatch(1).awaitValue());
@@ -361,31 +329,6 @@ class LostCommitsTest extends OutcomeScenario {
         putValue(PROFILE, 2);
     }
 
-    /** n3 retains the range without a copy, as release 0.3.0 does. The script deletes it as release 0.2.0 does at its start. */
-    @Test
-    void retainedRangeThatARollbackDeletesIsSavedByAnOverride() {
-        MessageHold childChunks = splitWithoutThirdOwner();
-        cluster.getNode("n3").start();
-        cluster.waitUntil("n3 has skipped the split", () -> getCounter("n3", "snapshots_installed") > 0);
-        // A topology that n3 has yet to store would replace the version.
-        cluster.runFor(3 * SECOND);
-        restartThirdOwnerAfterFlush();
-        storeVersionOnOwners(ClusterVersion.INITIAL);
-        convertRetainedRangesToRelease030("n3");
-        restartThirdOwnerAfterFlush();
-
-        getDisk("n3")
-                .getStore()
-                .write(List.of(new StoreOperation.DeleteDocument(-1, 0, inspector.getPosition(PROFILE))), () -> {});
-        restartThirdOwnerAfterFlush();
-        callNode("n3", new Request.DeclareNodesLost(List.of(), true, /* finalizesUpgrade= */ true));
-        storeVersionOnOwners(cluster.getTopology().getCluster().getVersion());
-        restartThirdOwnerAfterFlush();
-        childChunks.stopCapturing();
-
-        assertThat(listSavedValues("n3")).as("the saved values").containsExactly(OLD_VALUE);
-    }
-
     /** Returns a hold of all snapshot chunks, except those of the parent for n3. */
     private MessageHold splitWithoutThirdOwner() {
         MessageHold childChunks = holdMessages(envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk
@@ -410,13 +353,6 @@ class LostCommitsTest extends OutcomeScenario {
         assertThat(awaitErrorCode(cluster.createClient().get(BILLING)))
                 .as("the error of a read of the parent")
                 .isNull();
-    }
-
-    private void restartThirdOwnerAfterFlush() {
-        getDisk("n3").getStore().flush(() -> {});
-        cluster.runFor(SECOND);
-        restartNodes(List.of("n3"));
-        cluster.runFor(SECOND);
     }
 
     private void assertBatchSucceedsAfterLostBatches() {

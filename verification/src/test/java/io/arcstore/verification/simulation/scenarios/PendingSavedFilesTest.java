@@ -4,7 +4,6 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.protocol.Request;
@@ -15,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The last copy of an acknowledged put follows a gap in the log of n3, which saves it in a pending file. */
 class PendingSavedFilesTest extends DamageScenario {
@@ -75,18 +76,21 @@ class PendingSavedFilesTest extends DamageScenario {
     }
 
     @Test
-    void failedSaveDoesNotPreventTheCheckpointsOfAGrowingLog() {
+    void failedSaveBoundsTheLogWhileTheOtherOwnersContinue() {
         repairThirdOwnerWhileSavesFail();
-        assertThat(hasUnsavedSlices("n3")).isTrue();
+        exceedLogGrowthLimit();
+        long lastIndex = getLastIndex("n3");
 
         exceedLogGrowthLimit();
 
-        assertThat(hasUnsavedSlices("n3")).isFalse();
+        assertThat(getLastIndex("n3")).isEqualTo(lastIndex);
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
         awaitRepairOfThirdOwner();
+        cluster.awaitHealthy();
+        assertThat(hasUnsavedSlices("n3")).isFalse();
     }
 
     @Test
-    @ExpectedFailure("the saved values after the checkpoint")
     void saveThatFailsUntilTheLogNeedsACheckpointIsRepeated() {
         repairThirdOwnerWhileSavesFail();
         exceedLogGrowthLimit();
@@ -97,6 +101,23 @@ class PendingSavedFilesTest extends DamageScenario {
         assertThat(listSavedValues("n3"))
                 .as("the saved values after the checkpoint")
                 .contains(NEW_VALUE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaThatMovesAwayKeepsItsUnsavedWrites(boolean restartsAfterMove) {
+        repairThirdOwnerWhileSavesFail();
+        moveArc(ARC_ID, List.of("n1", "n2", "n4"));
+        cluster.runFor(60 * SECOND);
+        assertThat(inspector.findReplica("n3", ARC_ID)).isNull();
+        if (restartsAfterMove) {
+            restartNodes(List.of("n3"));
+        }
+
+        cluster.getNode("n3").getSavedFiles().setFailing(false);
+        awaitRepairOfThirdOwner();
+
+        assertThat(listSavedValues("n3")).contains(NEW_VALUE);
     }
 
     @Test
@@ -127,6 +148,10 @@ class PendingSavedFilesTest extends DamageScenario {
             client.put(PROFILE, createValue(index)).awaitValue();
             cluster.runFor(SECOND / 5);
         }
+    }
+
+    private long getLastIndex(String nodeId) {
+        return inspector.findReplica(nodeId, ARC_ID).getRaft().getLog().getLastIndex();
     }
 
     private boolean hasUnsavedSlices(String nodeId) {

@@ -1,17 +1,29 @@
 package io.arcstore.verification.simulation.scenarios;
 
+import static io.arcstore.verification.simulation.scenarios.CodeChange.notifyBeforeCall;
 import static io.arcstore.verification.simulation.scenarios.CodeChange.redirectCalls;
 import static io.arcstore.verification.simulation.scenarios.CodeChange.replaceCalls;
 import static io.arcstore.verification.simulation.scenarios.CodeChange.runCallbackAtOnce;
 
+import io.arcstore.verification.simulation.WritePath;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
-import java.lang.constant.MethodTypeDesc;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Defects that exist only in rewritten bytecode, each with the scenario that must expose it. */
-enum PlantedBug implements Runnable {
+enum PlantedBug implements Defect {
+    SUCCEED_BEFORE_COMMIT,
+    FAIL_BEFORE_COMMIT,
+    EVALUATE_BEFORE_EARLIER_TERMS,
+    EVALUATE_BEFORE_FENCE,
+    IGNORE_PENDING_DOCUMENTS,
+    IGNORE_PENDING_SUBTREE_DELETE,
+    IGNORE_PENDING_RESULT,
+    KEEP_STALE_LOAD,
+    LOSE_VALUES_IN_SPLIT,
     ACKNOWLEDGE_BEFORE_SYNC,
     ACKNOWLEDGE_OVERWRITTEN_ENTRY,
     VOTE_FROM_OLD_DISK,
@@ -43,6 +55,13 @@ enum PlantedBug implements Runnable {
     RESOLVE_BEFORE_UNAPPLIED_WRITE,
     READ_BEFORE_COMMITTED_WRITE,
     IGNORE_UNWRITTEN_CHANGES,
+    PUBLISH_TERM_LATE,
+    PUBLISH_BOUND_LATE,
+    APPLY_BEFORE_PUBLICATION,
+    SKIP_CAPTURE_VALIDATION,
+    FILL_CACHE_WITHOUT_LATER_CHANGES,
+    SKIP_WITHDRAWAL_AT_DISCARD,
+    SKIP_WITHDRAWAL_AT_DAMAGE,
     SKIP_SINGLE_PARTITION_PROBE,
     DELETE_BY_STALE_TOPOLOGY,
     FORGET_TERM_OF_EMPTY_REPLICA,
@@ -68,12 +87,38 @@ enum PlantedBug implements Runnable {
     ACKNOWLEDGE_UNLOGGED_OUTCOME,
     SALVAGE_WITH_OUTDATED_LOG;
 
-    List<CodeChange> getChanges() {
+    /** Those whose scenario needs a replica that evaluates its entries. */
+    private static final Set<PlantedBug> LEGACY_BUGS = EnumSet.of(
+            SKIP_EPOCH_CHECK_AT_APPLY,
+            SKIP_FENCE_CHECK_AT_APPLY,
+            READ_THROUGH_TRANSACTION_LOCK,
+            RESOLVE_BEFORE_UNAPPLIED_WRITE,
+            READ_BEFORE_COMMITTED_WRITE,
+            REEVALUATE_DECIDED_WRITE,
+            ACKNOWLEDGE_UNLOGGED_OUTCOME,
+            SALVAGE_WITH_OUTDATED_LOG,
+            SALVAGE_OLDER_REPLICA,
+            SALVAGE_OVERWRITTEN_DOCUMENT,
+            DROP_LOG_IN_REBUILD);
+
+    @Override
+    public List<CodeChange> getChanges() {
         return switch (this) {
+            case SUCCEED_BEFORE_COMMIT -> List.of(notifyBeforeCall("node.write.LeaderPart", "proposeChangeSet"));
+            case FAIL_BEFORE_COMMIT -> List.of(redirectCalls("node.write.PlainWrite", "commitFailure", "sendRefusal"));
+            case EVALUATE_BEFORE_EARLIER_TERMS, EVALUATE_BEFORE_FENCE ->
+                List.of(replaceCalls("node.evaluation.ArcLeader", "hasAppliedBarrier", 1));
+            case IGNORE_PENDING_DOCUMENTS ->
+                List.of(replaceCalls("node.evaluation.PendingState", "get", ConstantDescs.NULL));
+            case IGNORE_PENDING_SUBTREE_DELETE ->
+                List.of(replaceCalls("node.evaluation.PendingState", "countSegments", 0));
+            case IGNORE_PENDING_RESULT -> List.of(replaceCalls("node.write.DecidingPart", "hasPendingResult", 0));
+            case KEEP_STALE_LOAD -> List.of(replaceCalls("node.evaluation.ArcLeader", "onProposed", 0));
+            case LOSE_VALUES_IN_SPLIT -> List.of(replaceCalls("node.state.ResultValues", "contains", 0));
             case ACKNOWLEDGE_BEFORE_SYNC ->
                 List.of(redirectCalls("raft.Follower", "getDurableIndex", "getSubmittedIndex"));
             case ACKNOWLEDGE_OVERWRITTEN_ENTRY -> List.of(replaceCalls("raft.Follower", "onTruncate", 0));
-            case VOTE_FROM_OLD_DISK -> List.of(replaceCalls("raft.RaftNode", "nextLong", 1L));
+            case VOTE_FROM_OLD_DISK -> List.of(replaceCalls("raft.RaftNode", "nextLong", 1L), disableClientPositions());
             case FORGET_RECOVERY_TERM ->
                 List.of(
                         replaceCalls("raft.RaftLog", "currentTerm", 0L),
@@ -92,26 +137,22 @@ enum PlantedBug implements Runnable {
             case IGNORE_CONFIRMING_VOTER_LOG ->
                 List.of(replaceCalls("node.read.ConfirmingVoter", "findLastAffecting", 0L));
             case SKIP_EPOCH_CHECK_AT_APPLY ->
-                List.of(replaceCalls("node.state.ArcStateMachine", "screenWrite", ConstantDescs.NULL));
-            case SKIP_FENCE_CHECK_AT_APPLY -> List.of(replaceCalls("node.state.ArcStateMachine", "isClosed", 0));
+                List.of(replaceCalls("node.state.RequestRules", "screenWrite", ConstantDescs.NULL));
+            case SKIP_FENCE_CHECK_AT_APPLY -> List.of(replaceCalls("node.state.RequestRules", "isClosed", 0));
             case RESUME_AROUND_PEER -> List.of(replaceCalls("protocol.ResumeBlockers", "isEmpty", 1));
             case APPLY_RETRY_TWICE ->
                 List.of(
                         replaceCalls("node.state.ArcStateMachine", "find", ConstantDescs.NULL),
-                        replaceCalls("node.write.WriteService$PendingWrite", "find", ConstantDescs.NULL));
+                        replaceCalls("node.legacy.LegacyWrite", "find", ConstantDescs.NULL));
             case IGNORE_LOW_WATERMARK ->
                 List.of(replaceCalls("node.state.ArcStateMachine", "lowWatermark", Long.MAX_VALUE));
             case KEEP_DOCUMENTS_AFTER_MOVE -> List.of(replaceCalls("node.replica.ArcReplica", "retainRange", 0));
             case DELETE_RETAINED_RANGE -> List.of(replaceCalls("node.lifecycle.RetainedRanges", "contains", 0));
             case DELETE_BEFORE_SNAPSHOT_ENDS ->
                 List.of(replaceCalls("node.snapshot.SnapshotInstaller", "findMachine", ConstantDescs.NULL));
+            // The occupied extents then lack the retained ranges.
             case DELETE_RETAINED_RANGE_WITH_MARK ->
-                List.of(new CodeChange(
-                        "node.repair.DamageDetector",
-                        "listExtents",
-                        (code, _) -> code.pop()
-                                .invokestatic(
-                                        ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true)));
+                List.of(new CodeChange("node.lifecycle.RetainedRanges", "concat", (code, _) -> code.pop()));
             case DROP_LOG_IN_REBUILD -> List.of(redirectCalls("node.replica.ArcReplica", "resumeFromState", "restore"));
             case SALVAGE_OLDER_REPLICA -> List.of(replaceCalls("node.repair.ArcSalvage$Attempt", "appliedIndex", 0L));
             case SALVAGE_OVERWRITTEN_DOCUMENT -> List.of(replaceCalls("node.repair.UnappliedWrites", "add", 0));
@@ -125,8 +166,7 @@ enum PlantedBug implements Runnable {
                 List.of(replaceCalls("node.repair.DisconnectedWrites", "saveEarlierMutations", 0));
             case REEVALUATE_DECIDED_WRITE ->
                 List.of(redirectCalls("node.state.WorkingSet", "evaluateDecidedWrites", "evaluateWrites"));
-            case ACKNOWLEDGE_UNLOGGED_OUTCOME ->
-                List.of(replaceCalls("node.replica.ArcReplica", "canAcknowledgeThrough", 1));
+            case ACKNOWLEDGE_UNLOGGED_OUTCOME -> List.of(replaceCalls("node.replica.ArcReplica", "isLoggedThrough", 1));
             case SALVAGE_WITH_OUTDATED_LOG -> List.of(replaceCalls("node.repair.ArcSalvage$Attempt", "isAfter", 0));
             case READ_THROUGH_TRANSACTION_LOCK -> List.of(replaceCalls("node.state.Transactions", "getRootHash", 1L));
             case SKIP_CROSS_ARC_VALIDATION -> List.of(replaceCalls("routing.ReadAttempt", "lastVersion", 0L));
@@ -155,12 +195,16 @@ enum PlantedBug implements Runnable {
                 // A peer would otherwise refuse the process before the scenario can show the loss.
                 List.of(
                         replaceCalls("node.wal.SharedLog", "sequence", 0L),
-                        replaceCalls("node.topology.RollbackDetector", "refuseProcess", 0));
+                        replaceCalls("node.topology.RollbackDetector", "refuseProcess", 0),
+                        replaceCalls("node.topology.RollbackDetector", "provesOwnRollback", 0),
+                        disableClientPositions());
             case SKIP_WATERMARK_CHECK ->
-                List.of(new CodeChange("node.wal.SharedLog", "verifyReplay", (code, call) -> {
-                    ClassDesc resultType = call.typeSymbol().returnType();
-                    code.pop2().getstatic(resultType, "CURRENT", resultType);
-                }));
+                List.of(
+                        new CodeChange("node.wal.SharedLog", "verifyReplay", (code, call) -> {
+                            ClassDesc resultType = call.typeSymbol().returnType();
+                            code.pop2().getstatic(resultType, "CURRENT", resultType);
+                        }),
+                        disableClientPositions());
             case TRUST_UNSYNCED_TERM ->
                 List.of(redirectCalls("node.lifecycle.DurableReplica", "appendRequired", "append"));
             case IGNORE_LOST_ENTRIES -> List.of(replaceCalls("raft.Election", "mayHaveLostCommit", 0));
@@ -169,13 +213,33 @@ enum PlantedBug implements Runnable {
                 List.of(replaceCalls("node.state.WriteResolver", "findLastAffecting", 0L));
             case READ_BEFORE_COMMITTED_WRITE, IGNORE_READER_LOG ->
                 List.of(replaceCalls("node.read.ReadConfirmer", "findLastAffecting", 0L));
+            case PUBLISH_TERM_LATE, PUBLISH_BOUND_LATE ->
+                List.of(replaceCalls("node.replica.ArcRaftHost", "publishLog", 0));
+            case APPLY_BEFORE_PUBLICATION -> List.of(replaceCalls("node.replica.ArcReplica", "publishLog", 0));
+            case SKIP_CAPTURE_VALIDATION ->
+                List.of(replaceCalls("node.read.PublishedReader$CapturedRead", "isCaptureCurrent", 1));
+            case FILL_CACHE_WITHOUT_LATER_CHANGES -> List.of(replaceCalls("node.store.CachedRoot", "recordChange", 0));
+            case SKIP_WITHDRAWAL_AT_DISCARD -> List.of(replaceCalls("node.replica.ArcReplica", "withdrawApplied", 0));
+            case SKIP_WITHDRAWAL_AT_DAMAGE ->
+                List.of(replaceCalls("node.replica.ReplicaPublisher", "withdrawApplied", 0));
             case IGNORE_UNWRITTEN_CHANGES -> List.of(replaceCalls("node.store.OverlayView", "addEarlierChange", 0));
         };
     }
 
-    /** Returns a regular expression for a part of the failure, so that an unrelated failure does not count. */
-    String getSymptom() {
+    /** The client of a scenario would otherwise refuse the old disk, and so hide that the nodes have accepted it. */
+    private static CodeChange disableClientPositions() {
+        return replaceCalls("routing.SeenPositions", "findSeen", ConstantDescs.NULL);
+    }
+
+    @Override
+    public String getSymptom() {
         return switch (this) {
+            case SUCCEED_BEFORE_COMMIT, FAIL_BEFORE_COMMIT -> "answered before a commit";
+            case EVALUATE_BEFORE_EARLIER_TERMS, IGNORE_PENDING_DOCUMENTS, KEEP_STALE_LOAD, IGNORE_PENDING_RESULT ->
+                "the counter values";
+            case EVALUATE_BEFORE_FENCE -> "P4|expected: DRAINING";
+            case IGNORE_PENDING_SUBTREE_DELETE -> "expected: NOT_FOUND";
+            case LOSE_VALUES_IN_SPLIT -> "the error of the retry";
             case ACKNOWLEDGE_BEFORE_SYNC -> "was committed with term|but was: null|has lost the acknowledged entry";
             case ACKNOWLEDGE_OVERWRITTEN_ENTRY -> "AppendAccepted";
             case VOTE_FROM_OLD_DISK, RECOVER_WITHOUT_CONTROLLER -> "was committed with term|expected: UNAVAILABLE";
@@ -223,6 +287,12 @@ enum PlantedBug implements Runnable {
             case DESTROY_BEFORE_FLUSH -> "the error of the child arc|has lost the acknowledged entry";
             case SKIP_SEAL_CHECK, LOSE_SEALS_IN_SNAPSHOT, LOSE_SEALS_IN_SPLIT -> "the last order";
             case RESOLVE_BEFORE_UNAPPLIED_WRITE -> "expected: NOT_FOUND";
+            case PUBLISH_TERM_LATE -> "the published term";
+            case PUBLISH_BOUND_LATE -> "the published bound";
+            case APPLY_BEFORE_PUBLICATION, SKIP_CAPTURE_VALIDATION -> "the values of one batch";
+            case FILL_CACHE_WITHOUT_LATER_CHANGES -> "the cached values";
+            case SKIP_WITHDRAWAL_AT_DISCARD -> "the response of a deleted replica";
+            case SKIP_WITHDRAWAL_AT_DAMAGE -> "the response of a damaged replica";
             case APPLY_RETRY_TWICE -> "the version of the retry";
             case IGNORE_LOW_WATERMARK -> "expected: OUTCOME_UNKNOWN";
         };
@@ -231,7 +301,33 @@ enum PlantedBug implements Runnable {
     /** Runs the scenario on the classes of the loader of this constant. */
     @Override
     public void run() {
+        (LEGACY_BUGS.contains(this) ? WritePath.LEGACY : WritePath.CHANGE_SETS).runScript(this::runScenario);
+    }
+
+    private void runScenario() {
         switch (this) {
+            case SUCCEED_BEFORE_COMMIT ->
+                runScript(new PendingStateTest(), test -> test.deposedLeaderSendsNoResult(PendingStateTest.Probe.GET));
+            case FAIL_BEFORE_COMMIT ->
+                runScript(
+                        new PendingStateTest(),
+                        test -> test.deposedLeaderSendsNoResult(PendingStateTest.Probe.FAILED_CONDITION));
+            case EVALUATE_BEFORE_EARLIER_TERMS ->
+                runScript(new PendingStateTest(), PendingStateTest::newLeaderWaitsForTheEntriesOfItsPredecessor);
+            case EVALUATE_BEFORE_FENCE ->
+                runScript(new PendingStateTest(), PendingStateTest::retryBehindAnUnappliedFenceIsRefused);
+            case IGNORE_PENDING_DOCUMENTS ->
+                runScript(
+                        new PendingStateTest(),
+                        PendingStateTest::incrementsOfOneCounterAreLoggedWithoutWaitingForEachOther);
+            case IGNORE_PENDING_SUBTREE_DELETE ->
+                runScript(new PendingStateTest(), PendingStateTest::pendingSubtreeDeleteHidesOnlyEarlierDocuments);
+            case IGNORE_PENDING_RESULT ->
+                runScript(new PendingStateTest(), PendingStateTest::retryOfAPendingIncrementCountsOnce);
+            case KEEP_STALE_LOAD ->
+                runScript(new PendingStateTest(), PendingStateTest::putThatPassesALoadReplacesItsDocument);
+            case LOSE_VALUES_IN_SPLIT ->
+                runScript(new RecordedResultTest(), test -> test.retryRepeatsTheWholeResult(Scenario.ArcChange.SPLIT));
             case DELETE_RETAINED_RANGE -> {
                 Consumer<SkippedSplitTest> setup = SkippedSplitTest::storeProfile;
                 runScript(
@@ -363,6 +459,20 @@ enum PlantedBug implements Runnable {
                         UnappliedWriteTest::patchLoggedBehindADeleteDoesNotRestoreTheDocument);
             case READ_BEFORE_COMMITTED_WRITE ->
                 runScript(new UnappliedWriteTest(), UnappliedWriteTest::leaderWaitsForTheWriteThatAFollowerHasServed);
+            case PUBLISH_TERM_LATE ->
+                runScript(new PublishedReadTest(), PublishedReadTest::probeNamesATermAsSoonAsItsVoteHasLeft);
+            case PUBLISH_BOUND_LATE ->
+                runScript(new PublishedReadTest(), PublishedReadTest::probeNamesAnEntryAsSoonAsItIsAcknowledged);
+            case APPLY_BEFORE_PUBLICATION ->
+                runScript(new PublishedReadTest(), test -> test.scanInTheMiddleOfABatchIsDiscarded("n2"));
+            case SKIP_CAPTURE_VALIDATION ->
+                runScript(new PublishedReadTest(), PublishedReadTest::readThatWasCapturedBeforeABatchSeesNoPartOfIt);
+            case FILL_CACHE_WITHOUT_LATER_CHANGES ->
+                runScript(new PublishedReadTest(), PublishedReadTest::writeDuringAFillReachesTheCache);
+            case SKIP_WITHDRAWAL_AT_DISCARD ->
+                runScript(new PublishedReadTest(), PublishedReadTest::readOfADeletedReplicaIsNotAnsweredWithAbsence);
+            case SKIP_WITHDRAWAL_AT_DAMAGE ->
+                runScript(new PublishedReadTest(), PublishedReadTest::damagedReplicaServesNothingFromItsCache);
             case IGNORE_UNWRITTEN_CHANGES ->
                 runScript(
                         new UnappliedWriteTest(),
@@ -370,7 +480,7 @@ enum PlantedBug implements Runnable {
         }
     }
 
-    private static <T extends Scenario> void runScript(T scenario, Consumer<T> script) {
+    static <T extends Scenario> void runScript(T scenario, Consumer<T> script) {
         scenario.awaitPreferredLeaders();
         script.accept(scenario);
         scenario.checkCluster();

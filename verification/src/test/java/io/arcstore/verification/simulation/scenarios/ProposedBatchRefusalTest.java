@@ -5,8 +5,8 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
-import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.NetworkConditions;
@@ -35,7 +35,19 @@ class ProposedBatchRefusalTest extends Scenario {
 
     @ParameterizedTest
     @EnumSource
+    @LegacyWritePath
     void refusedBatchesHaveNoEffect(Disturbance disturbance) {
+        assertRefusalsHaveNoEffect(disturbance, List.of());
+    }
+
+    /** The deletes make all batches conflict in both partitions, which overloads the root. */
+    @ParameterizedTest
+    @EnumSource
+    void refusedConflictingBatchesHaveNoEffect(Disturbance disturbance) {
+        assertRefusalsHaveNoEffect(disturbance, List.of(Mutation.delete(BILLING), Mutation.delete(ORDERS)));
+    }
+
+    private void assertRefusalsHaveNoEffect(Disturbance disturbance, List<Mutation> sharedMutations) {
         client.setTimeout(3 * SECOND);
         cluster.getNetwork().setConditions(new NetworkConditions(20 * MILLISECOND, 0, 0, 0, 0));
         addRepair(() -> cluster.getNetwork().setConditions(NetworkConditions.HEALTHY));
@@ -43,8 +55,10 @@ class ProposedBatchRefusalTest extends Scenario {
         List<Reply<Long>> replies = new ArrayList<>();
         for (int id = 0; id < BATCH_COUNT; id++) {
             Mutation put = Mutation.put(ORDERS + "/" + id, createValue(id));
-            replies.add(client.write(List.of(
-                    Mutation.put(BILLING + "/" + id, createValue(id)), id % 3 == 0 ? put.withIfVersion(5) : put)));
+            List<Mutation> batch = new ArrayList<>(sharedMutations);
+            batch.add(Mutation.put(BILLING + "/" + id, createValue(id)));
+            batch.add(id % 3 == 0 ? put.withIfVersion(5) : put);
+            replies.add(client.write(batch));
             if (id == BATCH_COUNT * 3 / 4) {
                 injectDisturbance(disturbance);
             }
@@ -75,7 +89,7 @@ class ProposedBatchRefusalTest extends Scenario {
 
     /** Evicts the results of a decided transaction before its batches have left the queue. */
     private void evictResultsOfOpenTransaction() {
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        MessageHold finishes = holdMessages(Scenario::hasFinish);
         awaitHeldMessage(finishes);
         for (int index = 0; index < 2 * MAX_DEDUPLICATION_ENTRIES; index++) {
             client.put(ROOT + "/addresses/" + index, NEW_VALUE);

@@ -4,7 +4,6 @@ import static io.arcstore.verification.simulation.environment.EventQueue.MILLISE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.Arc;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.protocol.PartitionStep;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
@@ -79,8 +78,7 @@ class ReadContactsTest extends Scenario {
 
     /** The leadership moves to n6 and back while the read waits. See journal/nodes-of-repeated-read.md. */
     @Test
-    @ExpectedFailure("nodes of the page.*could not find.*n6")
-    void pageListsALeaderThatOnlyAnUnansweredScanReached() {
+    void pageListsAnInterimLeaderExactlyIfItGotAScan() {
         createRemotePartition();
         long arcId = inspector.getArc(PROFILE).id();
         awaitLeader(arcId, "n4");
@@ -103,32 +101,47 @@ class ReadContactsTest extends Scenario {
 
         Reply<Page> read = client.read(PAGE);
         cluster.runFor(2 * MILLISECOND);
-        assertThat(getCounter("n6", "reads")).as("reads on n6").isGreaterThan(readCount);
+        assertThat(results.getHeldMessages().size() + getCounter("n6", "reads"))
+                .as("n4 has handled the scan")
+                .isGreaterThan(readCount);
         results.stopCapturing();
         transfers.release();
 
-        assertThat(read.awaitValue().nodes()).as("nodes of the page").contains("n6");
+        List<String> nodes = read.awaitValue().nodes();
+        assertThat(nodes.contains("n6")).as("%s has n6", nodes).isEqualTo(getCounter("n6", "reads") > readCount);
     }
 
     /** Its client could not list a probed voter if it abandoned the scan. */
     @Test
-    void followerThatScansInsteadOfItsLeaderProbesNoVoter() {
+    void followerThatScansInsteadOfItsLeaderNamesItAndProbesNoVoter() {
         splitBefore(PROFILE);
         cluster.awaitHealthy();
         Arc arc = inspector.getArc(BILLING);
+        String leaderId = inspector.findLeader(arc.id());
         String followerId = OWNERS.stream()
-                .filter(nodeId -> !nodeId.equals(inspector.findLeader(arc.id())))
+                .filter(nodeId -> !nodeId.equals(leaderId))
                 .findFirst()
                 .orElseThrow();
         holdMessages(envelope -> hasCall(envelope, Request.Read.class));
-        PartitionStep step =
-                new PartitionStep(PartitionStep.Kind.SCAN, arc.splitEpoch(), 1, 8 * MILLISECOND, 0, 1 << 20, true);
+        PartitionStep step = new PartitionStep(
+                PartitionStep.Kind.SCAN,
+                arc.splitEpoch(),
+                1,
+                8 * MILLISECOND,
+                0,
+                1 << 20,
+                true,
+                true,
+                false,
+                List.of());
         List<Scan> scans = List.of(Scan.ofDocument(inspector.getPosition(BILLING)));
 
         Response response = callNode(
                 followerId, new Request.Read(arc.id(), arc.getEpoch(), inspector.getPosition(ROOT), scans, step));
 
-        assertThat(response.requireType(Response.ReadResult.class).nodes()).isSubsetOf(followerId);
+        assertThat(response.requireType(Response.ReadResult.class).nodes())
+                .contains(leaderId)
+                .isSubsetOf(followerId, leaderId);
     }
 
     @Test

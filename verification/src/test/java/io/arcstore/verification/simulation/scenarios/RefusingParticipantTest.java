@@ -5,10 +5,13 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Release;
 import io.arcstore.node.state.Transactions;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
@@ -37,7 +40,7 @@ class RefusingParticipantTest extends Scenario {
         assertThat(inspector.getArc(PROFILE).owners()).hasSameElementsAs(OTHER_NODES);
     }
 
-    @Test
+    @OnBothWritePaths
     void fullOwnerOfAParticipantRefusesABatchUntilItHasSpace() {
         fillDisk("n5");
         List<Mutation> batch = createPuts(NEW_VALUE, BILLING, PROFILE);
@@ -51,7 +54,7 @@ class RefusingParticipantTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
 
-    @Test
+    @OnBothWritePaths
     void fullOwnerRefusesOnlyTheBatchesOfAGroupThatAddDataToItsPartition() {
         fillDisk("n5");
 
@@ -64,7 +67,7 @@ class RefusingParticipantTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isNull();
     }
 
-    @Test
+    @OnBothWritePaths
     void fullOwnerAdmitsTheFirstBatchOfAGroupIfItAddsDataOnlyElsewhere() {
         fillDisk("n5");
 
@@ -76,13 +79,14 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void batchThatIsProposedAgainAfterAllDisksHaveFilledHasAKnownOutcome() {
         fillDisk("n5");
         client.setTimeout(3 * SECOND);
         List<Reply<Long>> replies = startGroup(
                 List.of(createPuts(createValue(1), ORDERS, PROFILE), createPuts(createValue(2), BILLING, ORDERS)));
-        MessageHold prepares = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
-                && hasCall(envelope, PartitionRequest.PrepareParticipant.class));
+        MessageHold prepares =
+                holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId()) && hasPrepare(envelope));
         awaitHeldMessage(prepares);
         cluster.runFor(100 * MILLISECOND);
         cluster.getNodeIds().forEach(nodeId -> enableUntilHealed(cluster.getNode(nodeId)::setDiskFull));
@@ -95,7 +99,7 @@ class RefusingParticipantTest extends Scenario {
                 .isEqualTo(ErrorCode.DISK_FULL);
     }
 
-    @Test
+    @OnBothWritePaths
     void fencedParticipantRefusesOnlyTheBatchesOfAGroupThatIncludeIt() {
         operator.awaitDrain(List.of("n5"));
         addRepair(operator::awaitResume);
@@ -109,6 +113,7 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void fencedParticipantRefusesAllItsBatchesOfAGroupInOneTransaction() {
         operator.awaitDrain(List.of("n5"));
         addRepair(operator::awaitResume);
@@ -117,6 +122,7 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void fullParticipantRefusesAllItsBatchesOfAGroupInOneTransaction() {
         fillDisk("n5");
 
@@ -124,6 +130,7 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void largeBatchesWithoutConditionsShareATransaction() {
         List<Mutation> batch = IntStream.range(0, 800)
                 .mapToObj(index -> Mutation.delete(index == 0 ? BILLING : ORDERS))
@@ -137,11 +144,12 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void partlyCommittedGroupFinishesOnAFencedParticipantAfterARestart() {
         operator.awaitDrain(List.of("n5"));
         addRepair(operator::awaitResume);
-        MessageHold finishes = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
-                && hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        MessageHold finishes =
+                holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId()) && hasFinish(envelope));
         List<Reply<Long>> replies = startGroup(
                 List.of(createPuts(createValue(1), BILLING, ORDERS), createPuts(createValue(2), ORDERS, PROFILE)));
         replies.getFirst().awaitValue();
@@ -154,7 +162,7 @@ class RefusingParticipantTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isEqualTo(OLD_VALUE);
     }
 
-    @Test
+    @OnBothWritePaths
     void batchOnUnfencedPartitionsSucceedsWhileTheCoordinatorArcIsFenced() {
         String reviews = ROOT + "/reviews";
         splitBefore(reviews);
@@ -171,7 +179,7 @@ class RefusingParticipantTest extends Scenario {
                 .isEqualTo(ErrorCode.DRAINING);
     }
 
-    @Test
+    @OnBothWritePaths
     void abortedBatchOnAnUnavailablePartitionBlocksNoOtherBatch() {
         abortBatchOnUnavailablePartition(0);
 
@@ -180,7 +188,7 @@ class RefusingParticipantTest extends Scenario {
                 .isNull();
     }
 
-    @Test
+    @OnBothWritePaths
     void abortedBatchOnAnUnavailablePartitionBlocksNoLargePutToAnotherRoot() {
         String otherRoot = Stream.iterate(2, id -> id + 1)
                 .map(id -> "users/" + id)
@@ -198,7 +206,7 @@ class RefusingParticipantTest extends Scenario {
                 .isNull();
     }
 
-    @Test
+    @OnBothWritePaths
     void unavailableParticipantAbortsOnlyTheBatchesOfAGroupThatIncludeIt() {
         isolateNodes("n4");
         isolateNodes("n5");
@@ -212,7 +220,7 @@ class RefusingParticipantTest extends Scenario {
                 .containsExactly(true, false, true);
     }
 
-    @Test
+    @OnBothWritePaths
     void repeatedBatchesOnAnUnavailablePartitionDelayNoOtherBatch() {
         abortBatchOnUnavailablePartition(0);
         cluster.runFor(3 * SECOND);
@@ -230,6 +238,7 @@ class RefusingParticipantTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void preparedParticipantThatMissedTheAbortIsUnlockedAfterARestartOfTheCoordinator() {
         MessageHold finishes = holdMessages(envelope -> !OTHER_NODES.contains(envelope.receiverId())
                 && envelope.message() instanceof PeerMessage.Call call
@@ -253,12 +262,13 @@ class RefusingParticipantTest extends Scenario {
         assertThat(client.awaitJson(ORDERS)).isEqualTo(OLD_VALUE);
     }
 
-    @Test
+    @OnBothWritePaths
     void committedBatchOnAnUnavailablePartitionBlocksNoOtherBatchAndSurvivesARestart() {
-        MessageHold finishes = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
-                && hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        MessageHold finishes =
+                holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId()) && hasFinish(envelope));
         client.setTimeout(10 * SECOND);
-        client.write(createPuts(NEW_VALUE, BILLING, PROFILE)).awaitValue();
+        Reply<Long> committedBatch = client.write(createPuts(NEW_VALUE, BILLING, PROFILE));
+        awaitLegacyAcknowledgement(committedBatch);
         awaitHeldMessage(finishes);
         isolateNodes("n4");
         isolateNodes("n5");
@@ -271,19 +281,22 @@ class RefusingParticipantTest extends Scenario {
         restartNodes(cluster.getNodeIds(), finishes::release);
         healCluster();
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+        assertThat(awaitErrorCode(committedBatch)).as("committed batch").isNull();
         cluster.awaitHealthy();
         assertThat(listUnfinishedCommits()).isEmpty();
+        cluster.waitUntil(
+                "the decider has no commit row",
+                () -> inspector
+                        .findReplica("n1", ARC_ID)
+                        .findMachine()
+                        .getTransactionRows()
+                        .isEmpty());
     }
 
     @Test
+    @LegacyWritePath
     void unfinishedCommitIsForgottenAfterItsParticipantHasSplit() {
-        MessageHold finishes = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
-                && hasCall(envelope, PartitionRequest.FinishParticipant.class));
-        client.write(createPuts(NEW_VALUE, BILLING, PROFILE)).awaitValue();
-        cluster.waitUntil(
-                "the transaction has closed without its finish",
-                () -> !listUnfinishedCommits().isEmpty());
-        finishes.release();
+        commitWithLateFinish();
         splitBefore(PROFILE + "/1");
         cluster.awaitHealthy();
         assertThat(listUnfinishedCommits()).hasSize(1);
@@ -292,6 +305,45 @@ class RefusingParticipantTest extends Scenario {
         cluster.runFor(SECOND);
 
         assertThat(listUnfinishedCommits()).isEmpty();
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    @Test
+    @LegacyWritePath
+    void coordinatorArcWithAnUnfinishedCommitSwitchesToChangeSets() {
+        commitWithLateFinish();
+
+        assertBatchCommitsAfterFinalization();
+    }
+
+    @Test
+    @LegacyWritePath
+    void childArcThatInheritsAnUnfinishedCommitSwitchesToChangeSets() {
+        commitWithLateFinish();
+        splitBefore(BILLING);
+
+        assertBatchCommitsAfterFinalization();
+    }
+
+    private void commitWithLateFinish() {
+        MessageHold finishes =
+                holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId()) && hasFinish(envelope));
+        client.write(createPuts(NEW_VALUE, BILLING, PROFILE)).awaitValue();
+        cluster.waitUntil(
+                "the transaction has closed without its finish",
+                () -> !listUnfinishedCommits().isEmpty());
+        finishes.release();
+    }
+
+    private void assertBatchCommitsAfterFinalization() {
+        cluster.awaitHealthy();
+        assertThat(listUnfinishedCommits()).hasSize(1);
+
+        operator.requestFinalization(Release.CURRENT).awaitValue();
+        cluster.runFor(5 * SECOND);
+
+        assertThat(awaitErrorCode(client.write(createPuts(OLD_VALUE, ROOT, BILLING, ORDERS))))
+                .isNull();
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
 
@@ -342,8 +394,9 @@ class RefusingParticipantTest extends Scenario {
 
     /** Queues {@code batches} in order behind an open transaction. */
     private List<Reply<Long>> startGroup(List<List<Mutation>> batches) {
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
-        client.write(createPuts(NEW_VALUE, BILLING, ORDERS)).awaitValue();
+        MessageHold finishes = holdMessages(Scenario::hasFinish);
+        Reply<Long> openBatch = client.write(createPuts(NEW_VALUE, BILLING, ORDERS));
+        awaitLegacyAcknowledgement(openBatch);
         awaitHeldMessage(finishes);
         List<Reply<Long>> replies = new ArrayList<>();
         for (List<Mutation> batch : batches) {
@@ -351,6 +404,7 @@ class RefusingParticipantTest extends Scenario {
             cluster.runFor(10 * MILLISECOND);
         }
         finishes.release();
+        openBatch.awaitValue();
         return replies;
     }
 

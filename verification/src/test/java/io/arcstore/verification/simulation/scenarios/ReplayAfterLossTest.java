@@ -4,9 +4,9 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
-import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.node.state.Command;
 import io.arcstore.node.state.Outcome;
 import io.arcstore.node.wal.ReplicaId;
@@ -21,8 +21,10 @@ import io.arcstore.raft.LogSlice;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
-import io.arcstore.verification.history.ObservedDocument;
 import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
+import io.arcstore.verification.simulation.WritePath;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.DiskImage;
@@ -64,7 +66,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
         client.delete(LOST_ORDER).awaitValue();
     }
 
-    @Test
+    @OnBothWritePaths
     void acknowledgedBatchKeepsItsEffectsAndItsVersion() {
         write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
         client.put(BILLING, NEW_VALUE).awaitValue();
@@ -74,17 +76,17 @@ class ReplayAfterLossTest extends OutcomeScenario {
         assertNewValues(PROFILE, BILLING);
     }
 
-    @Test
+    @OnBothWritePaths
     void acknowledgedConditionalPutRestoresTheLostDocument() {
         write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE), Mutation.put(LOST_ORDER, NEW_VALUE))
                 .awaitValue();
 
-        crashOwnersAndAcceptLoss();
+        crashOwnersAndAcceptLossOfWrittenOrder();
 
         assertNewValues(LOST_ORDER);
     }
 
-    @Test
+    @OnBothWritePaths
     void refusedBatchStaysWithoutEffect() {
         Reply<Long> batch = write(Mutation.put(LOST_ORDER, NEW_VALUE).withIfAbsent(), Mutation.put(PROFILE, NEW_VALUE));
         assertThat(awaitErrorCode(batch)).isEqualTo(ErrorCode.CONDITION_FAILED);
@@ -95,29 +97,29 @@ class ReplayAfterLossTest extends OutcomeScenario {
         assertThat(client.awaitJson(PROFILE)).isNull();
     }
 
-    @Test
+    @OnBothWritePaths
     void batchThatPatchesTheLostDocumentKeepsItsOtherEffects() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         write(Mutation.patch(LOST_ORDER, NEW_VALUE), Mutation.patch(PROFILE, NEW_VALUE))
                 .awaitValue();
 
-        crashOwnersAndAcceptLoss();
+        crashOwnersAndAcceptLossOfWrittenOrder();
 
         assertNewValues(PROFILE);
     }
 
-    @Test
+    @OnBothWritePaths
     void singlePatchOfTheLostDocumentKeepsTheVersionsOfLaterWrites() {
         write(Mutation.patch(LOST_ORDER, NEW_VALUE)).awaitValue();
         long version = client.put(BILLING, OLD_VALUE).awaitValue();
 
-        crashOwnersAndAcceptLoss();
+        crashOwnersAndAcceptLossOfWrittenOrder();
 
         write(Mutation.put(BILLING, NEW_VALUE).withIfVersion(version)).awaitValue();
         assertNewValues(BILLING);
     }
 
-    @Test
+    @OnBothWritePaths
     void patchAppliesToADocumentThatTheLogPutsAgain() {
         write(Mutation.patch(LOST_ORDER, createValue(1))).awaitValue();
         client.setPadding(() -> 1 << 13);
@@ -125,12 +127,12 @@ class ReplayAfterLossTest extends OutcomeScenario {
         client.setPadding(() -> 0);
         write(Mutation.patch(LOST_ORDER, NEW_VALUE)).awaitValue();
 
-        crashOwnersAndAcceptLoss();
+        crashOwnersAndAcceptLossOfWrittenOrder();
 
         assertNewValues(LOST_ORDER);
     }
 
-    @Test
+    @OnBothWritePaths
     void participantAppliesItsPartOfACommittedBatch() {
         splitBefore(ORDERS);
         flushStores();
@@ -141,12 +143,12 @@ class ReplayAfterLossTest extends OutcomeScenario {
                         Mutation.put(PROFILE, NEW_VALUE))
                 .awaitValue();
 
-        crashOwnersAndAcceptLoss();
+        crashOwnersAndAcceptLossOfWrittenOrder();
 
         assertNewValues(BILLING, PROFILE);
     }
 
-    @Test
+    @OnBothWritePaths
     void coordinatorRepeatsItsDecisionToCommit() {
         splitBefore(PROFILE);
         flushStores();
@@ -158,7 +160,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
         assertNewValues(BILLING, PROFILE);
     }
 
-    @Test
+    @OnBothWritePaths
     void coordinatorRepeatsItsDecisionToAbort() {
         splitBefore(PROFILE);
         flushStores();
@@ -175,7 +177,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
     }
 
     /** The first batch suspends the parent arc before the split, so the salvage of the parent empties the range of the child. */
-    @Test
+    @OnBothWritePaths
     void childArcOfAReplayedSplitKeepsItsAcknowledgedBatch() {
         write(checkOfLostOrder, Mutation.put(BILLING, NEW_VALUE)).awaitValue();
         splitBefore(ORDERS);
@@ -187,7 +189,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
     }
 
     /** The stripes start after the last document of the collection, which is the lost one. */
-    @Test
+    @OnBothWritePaths
     void replayedStripeSplitKeepsItsBoundaries() {
         operator.requestStripeSplit(ORDERS, 2).awaitValue();
         cluster.waitUntil(
@@ -201,7 +203,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
     }
 
     /** A seal would block the put that follows it. */
-    @Test
+    @OnBothWritePaths
     void sealThatTheLostDocumentPreventedStaysRefused() {
         long partitionId = splitBefore(ORDERS);
         flushStores();
@@ -221,6 +223,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
     }
 
     @Test
+    @LegacyWritePath
     void salvageByALaggingOwnerTakesTheOutcomesFromTheOthers() {
         MessageHold entries = holdMessages(envelope -> envelope.receiverId().equals("n3") && hasOutcomes(envelope));
         write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
@@ -245,6 +248,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
     }
 
     @Test
+    @LegacyWritePath
     void newLeaderLogsTheOutcomeBeforeItAnswersARetry() {
         MessageHold outcomes = holdMessages(envelope -> envelope.senderId().equals("n1") && hasOutcomes(envelope));
         Reply<Long> batch = write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE));
@@ -260,6 +264,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyWritePath
     void batchWithoutALoggedOutcomeIsSavedAndReportedAsUnknown(boolean isCrossArc) {
         if (isCrossArc) {
             splitBefore(PROFILE);
@@ -285,6 +290,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyWritePath
     void readWaitsForTheLoggedOutcomeOfAWriteToItsRoot(boolean isCrossArc) {
         if (isCrossArc) {
             splitBefore(PROFILE);
@@ -304,6 +310,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
 
     /** A replay without the outcome of the refused batch skips a version for it. */
     @Test
+    @LegacyWritePath
     void putBehindAnUnloggedOutcomeKeepsTheVersionThatItsClientSees() {
         client.setTimeout(20 * SECOND);
         getDisk("n1").setLogHung(true);
@@ -329,6 +336,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
 
     /** The split follows the batch in the log, and precedes its outcome, which no follower of the parent arc receives. */
     @Test
+    @LegacyWritePath
     void batchWhoseResultOnlyAChildArcHasSentKeepsItsEffects() {
         client.setTimeout(20 * SECOND);
         holdMessages(envelope ->
@@ -353,6 +361,7 @@ class ReplayAfterLossTest extends OutcomeScenario {
     }
 
     @Test
+    @LegacyWritePath
     void unconditionalWritesAndSinglePatchesLogNoOutcome() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         write(Mutation.put(INTACT_ORDER, NEW_VALUE), Mutation.delete(BILLING)).awaitValue();
@@ -364,15 +373,11 @@ class ReplayAfterLossTest extends OutcomeScenario {
 
     /** The refused batch is the later one, and so must not hide the acknowledged one in the saved files. */
     @Test
-    void batchesFromBeforeTheFinalizationAreCountedAndSaved() {
-        disableOutcomeLogging();
-        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
-        Reply<Long> refused = write(Mutation.check(LOST_ORDER).withIfAbsent(), Mutation.put(PROFILE, createValue(1)));
-        assertThat(awaitErrorCode(refused)).isEqualTo(ErrorCode.CONDITION_FAILED);
-        removeTransientOutcomesFromLogs();
+    @LegacyWritePath
+    void batchesInALogOfRelease020AreCountedAndSaved() {
+        writeBatchesAsEarlierRelease(PROFILE, /* keepsOutcomes= */ false);
 
         crashAndDamageOwners();
-        finalizeUpgradeOnOwners();
         acceptLoss("n1");
 
         client.delete(PROFILE).awaitValue();
@@ -381,78 +386,21 @@ class ReplayAfterLossTest extends OutcomeScenario {
     }
 
     @Test
-    void acknowledgedBatchFromBeforeTheFinalizationKeepsItsEffects() {
-        disableOutcomeLogging();
-        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
-        Reply<Long> refused = write(Mutation.check(LOST_ORDER).withIfAbsent(), Mutation.put(BILLING, NEW_VALUE));
-        assertThat(awaitErrorCode(refused)).isEqualTo(ErrorCode.CONDITION_FAILED);
+    @LegacyWritePath
+    void batchesInALogOfAnUnfinalizedUpgradeFromRelease020KeepTheirOutcomes() {
+        writeBatchesAsEarlierRelease(BILLING, /* keepsOutcomes= */ true);
 
-        assertProfileSurvivesSalvage();
-
-        assertThat(client.awaitJson(BILLING)).isNull();
-    }
-
-    /** The disks equal those after a refusal of the batch; see journal/outcomes-before-finalization.md. */
-    @Test
-    @ExpectedFailure("the put of the acknowledged batch")
-    void batchThatALeaderOfFormatVersion4HasAcknowledgedKeepsItsEffects() {
-        disableOutcomeLogging();
-        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
-        removeTransientOutcomesFromLogs();
-
-        assertProfileSurvivesSalvage();
-    }
-
-    /** A follower cannot tell whether its leader logs outcomes, so reads do not wait for them. */
-    @Test
-    @ExpectedFailure("the read of a write that a salvage could undo")
-    void readWaitsForALoggedOutcomeBeforeTheFinalization() {
-        disableOutcomeLogging();
-        MessageHold outcomes = holdMessages(envelope -> hasEntry(
-                envelope,
-                entry -> entry.command().length > 0
-                        && !Command.listOutcomes(Command.CODEC.decode(entry.command()))
-                                .isEmpty()));
-        write(checkOfLostOrder, Mutation.put(BILLING, NEW_VALUE));
-        awaitHeldMessage(outcomes);
-
-        Reply<Page> read = cluster.createClient().read(List.of(SubringQuery.ofDescendants(ROOT, 1, 100, false)));
-        ErrorCode code = awaitErrorCode(read);
-        outcomes.release();
-
-        assertThat(code).as("the read of a write that a salvage could undo").isEqualTo(ErrorCode.UNAVAILABLE);
-    }
-
-    private void assertProfileSurvivesSalvage() {
         crashAndDamageOwners();
-        finalizeUpgradeOnOwners();
         acceptLoss("n1");
 
-        List<ObservedDocument> documents = SimulatedClient.listDocuments(client.awaitExport());
-        client.delete(PROFILE).awaitValue();
-        assertThat(documents)
-                .as("the put of the acknowledged batch")
-                .anyMatch(document -> document.coordinate().equals(PROFILE));
-    }
-
-    @Test
-    void finalizationMakesEarlierBatchesDurable() {
-        disableOutcomeLogging();
-        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
-        cluster.runFor(SECOND);
-        finalizeUpgradeOnOwners();
-        removeTransientOutcomesFromLogs();
-
-        crashAndDamageOwners();
-        OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.VerifyFiles()));
-        OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true)));
-
         assertNewValues(PROFILE);
+        assertThat(client.awaitJson(BILLING)).isNull();
     }
 
     /** An arc that ends inside the subtree of its last order has no room for stripes, so its split creates no arc. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyWritePath
     void stripeSplitWithoutALoggedOutcomeTakesItsBoundariesFromTheTopology(boolean endsInsideLastOrder) {
         if (endsInsideLastOrder) {
             splitBefore(LOST_ORDER + "/items");
@@ -489,43 +437,52 @@ class ReplayAfterLossTest extends OutcomeScenario {
                 .orElseThrow();
     }
 
+    /** A change set has the whole result of a write, so its replay restores the order. */
+    private void crashOwnersAndAcceptLossOfWrittenOrder() {
+        crashAndDamageOwners();
+        acceptLoss("n1", WritePath.isLegacy() ? 1 : 0);
+    }
+
     private void crashOwnersAndAcceptLoss() {
         crashAndDamageOwners();
         acceptLoss("n1");
     }
 
-    /** Cuts the power of the owners, and leaves their logs as a leader of release 0.2.0 writes them. */
-    private void removeTransientOutcomesFromLogs() {
+    /** Cuts the power after an acknowledged and a refused batch, and gives the disks of the owners format version 4. */
+    private void writeBatchesAsEarlierRelease(String refusedCoordinate, boolean keepsOutcomes) {
+        OWNERS.forEach(this::storeStateWithoutOutcomes);
+        cluster.runFor(SECOND);
+        write(checkOfLostOrder, Mutation.put(PROFILE, NEW_VALUE)).awaitValue();
+        Reply<Long> refused =
+                write(Mutation.check(LOST_ORDER).withIfAbsent(), Mutation.put(refusedCoordinate, createValue(1)));
+        assertThat(awaitErrorCode(refused)).isEqualTo(ErrorCode.CONDITION_FAILED);
         for (String nodeId : OWNERS) {
             SimulatedNode node = cluster.getNode(nodeId);
             getDisk(nodeId).dropAllUnsyncedWritesOnCrash();
             node.cutPower();
-            node.restoreDisk(node.copyDisk().withMappedLogRecords(ReplayAfterLossTest::removeTransientOutcomes));
+            node.restoreDisk(node.copyDisk().withMappedLogRecords(record -> downgradeRecord(record, keepsOutcomes)));
         }
     }
 
-    private static byte[] removeTransientOutcomes(byte[] record) {
+    private static byte[] downgradeRecord(byte[] record, boolean keepsOutcomes) {
         if (!(WalCodec.decode(record) instanceof WalRecord.EntriesAppended(ReplicaId id, LogSlice slice))) {
             return record;
         }
         List<Entry> entries = slice.entries().stream()
-                .map(entry -> entry.command().length > 0
-                                && Command.CODEC.decode(entry.command()) instanceof Command.SetFence setFence
-                        ? new Entry(
-                                entry.term(),
-                                entry.key(),
-                                Command.CODEC.encode(new Command.SetFence(setFence.fence(), List.of())),
-                                null)
-                        : entry)
+                .map(entry -> downgradeEntry(entry, keepsOutcomes))
                 .toList();
-        return ByteBufUtil.getBytes(WalCodec.encode(new WalRecord.EntriesAppended(
-                id,
-                new LogSlice(
-                        slice.previousIndex(),
-                        slice.previousTerm(),
-                        entries,
-                        slice.commitIndex(),
-                        slice.currentTerm()))));
+        LogSlice downgraded = new LogSlice(
+                slice.previousIndex(), slice.previousTerm(), entries, slice.commitIndex(), slice.currentTerm());
+        return ByteBufUtil.getBytes(WalCodec.encode(new WalRecord.EntriesAppended(id, downgraded)));
+    }
+
+    private static Entry downgradeEntry(Entry entry, boolean keepsOutcomes) {
+        if (entry.command().length == 0
+                || !(Command.CODEC.decode(entry.command()) instanceof Command.RecordOutcomes logged)) {
+            return entry;
+        }
+        Command command = new Command.SetFence(Fence.NONE, keepsOutcomes ? logged.outcomes() : List.of());
+        return new Entry(entry.term(), entry.key(), Command.CODEC.encode(command), null);
     }
 
     private void crashAndDamageOwners() {
@@ -535,12 +492,17 @@ class ReplayAfterLossTest extends OutcomeScenario {
         restartNodes(OWNERS);
         Interval interval = Interval.ofDocument(inspector.getPosition(LOST_ORDER));
         OWNERS.forEach(nodeId -> getDisk(nodeId).getStore().injectDamage(0, interval));
+        revealDamageWithoutReplay();
         cluster.runFor(8 * SECOND);
     }
 
     private void acceptLoss(String nodeId) {
+        acceptLoss(nodeId, 1);
+    }
+
+    private void acceptLoss(String nodeId, int emptiedRangeCount) {
         callNode(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true));
-        assertThat(getCounter(nodeId, "emptied_ranges")).isEqualTo(1);
+        assertThat(getCounter(nodeId, "emptied_ranges")).isEqualTo(emptiedRangeCount);
         cluster.runFor(3 * SECOND);
     }
 

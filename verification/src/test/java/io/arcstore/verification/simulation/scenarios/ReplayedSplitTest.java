@@ -10,6 +10,8 @@ import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.raft.LogPosition;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +45,7 @@ class ReplayedSplitTest extends Scenario {
                 envelope -> envelope.message() instanceof PeerMessage.SnapshotChunk chunk && chunk.arcId() != ARC_ID);
     }
 
-    @Test
+    @OnBothWritePaths
     void parentThatCanApplyItsSplitsKeepsTheChildArcs() {
         restartWithDamage(ROOT);
         enableUntilHealed(isSlow -> getDisk("n3").setAddedLatency(isSlow ? 200 * MILLISECOND : 0));
@@ -56,6 +58,7 @@ class ReplayedSplitTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void suspendedParentCatchesUpAndKeepsTheWritesOfTheChildArcs() {
         restartWithDamage(getBill(1));
         awaitRebuild();
@@ -73,6 +76,7 @@ class ReplayedSplitTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void parentThatMustSkipItsSplitsSavesTheWritesOfTheChildArcs() {
         preventCatchUp();
         restartWithDamage(getBill(1));
@@ -85,6 +89,7 @@ class ReplayedSplitTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void parentThatMustSkipItsSplitsKeepsTheLogsOfTheChildArcs() {
         LogPosition acknowledgedEnd = getChildLogEnd();
         preventCatchUp();
@@ -101,6 +106,7 @@ class ReplayedSplitTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void suspendedParentThatMovesAwayKeepsTheLogsOfTheChildArcs() {
         LogPosition acknowledgedEnd = getChildLogEnd();
         holdMessagesTo("n3", PeerMessage.SnapshotChunk.class);

@@ -7,11 +7,13 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.raft.RaftMessage;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.MessageHold;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +38,25 @@ class RetryTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isNull();
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderWhoseClockIsAheadEvictsNoRecentResult(boolean isIdle) {
+        List.of("n2", "n3").forEach(nodeId -> getLoop(nodeId).jumpClock(0, TimeUnit.MINUTES.toMillis(10)));
+        UnansweredWrite write = commitWithoutAnswer();
+        cluster.getNode("n1").kill();
+        if (isIdle) {
+            cluster.runFor(12 * SECOND);
+        } else {
+            client.put(BILLING, NEW_VALUE).awaitValue();
+        }
+
+        healCluster();
+
+        assertThat(awaitErrorCode(write.reply())).isNull();
+        assertThat(write.reply().awaitValue()).isEqualTo(write.version());
+    }
+
+    @OnBothWritePaths
     void firstAttemptThatArrivesAfterItsRetryAndADeleteHasNoEffect() {
         MessageHold firstAttempt = holdMessagesTo("n1", Request.Write.class);
         Reply<Long> write = client.put(PROFILE, OLD_VALUE);
@@ -51,7 +71,7 @@ class RetryTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isNull();
     }
 
-    @Test
+    @OnBothWritePaths
     void retryWhoseResultWasEvictedHasAnUnknownOutcomeAndNoEffect() {
         UnansweredWrite write = commitWithoutAnswer();
         for (int count = 0; count <= MAX_DEDUPLICATION_ENTRIES; count++) {
@@ -82,7 +102,7 @@ class RetryTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
     }
 
-    @Test
+    @OnBothWritePaths
     void idleArcFreesItsResultsOnEveryReplica() {
         for (int count = 0; count < MAX_DEDUPLICATION_ENTRIES; count++) {
             client.put(PROFILE, OLD_VALUE).awaitValue();
@@ -103,7 +123,7 @@ class RetryTest extends Scenario {
         assertThat(client.awaitJson(PROFILE)).isNull();
     }
 
-    @Test
+    @OnBothWritePaths
     void retryDuringADrainGetsTheOriginalAnswer() {
         UnansweredWrite write = commitWithoutAnswer();
         operator.awaitDrain(OWNERS);
@@ -113,7 +133,7 @@ class RetryTest extends Scenario {
         assertThat(write.reply().awaitValue()).isEqualTo(write.version());
     }
 
-    @Test
+    @OnBothWritePaths
     void retryDuringAnOverloadIsNotReportedAsRefused() {
         UnansweredWrite write = commitWithoutAnswer();
         MessageHold acknowledgements = cluster.getNetwork()

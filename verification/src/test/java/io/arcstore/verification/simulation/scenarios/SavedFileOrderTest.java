@@ -3,15 +3,19 @@ package io.arcstore.verification.simulation.scenarios;
 import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.arcstore.model.Arc;
 import io.arcstore.model.PositionCodec;
 import io.arcstore.model.SavedFile;
-import io.arcstore.model.testing.ExpectedFailure;
-import io.arcstore.protocol.PartitionRequest;
+import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.protocol.Request;
 import io.arcstore.storage.api.SavedFiles.Line;
+import io.arcstore.storage.api.SavedFiles.Origin;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.ObservedDocument;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.Comparator;
@@ -23,7 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Applies every record that "Saved files" in docs/damage.md orders. The orders from 20 on are a second partition, on n4, n5 and n6.
+ * Applies the saved sets "-open", "-batch" and those without a suffix, in this order, which must restore the lost writes. The orders from 20 on are a second partition, on n4, n5 and n6.
  */
 class SavedFileOrderTest extends Scenario {
     private static final String FIRST_ORDER = ORDERS + "/1";
@@ -42,21 +46,21 @@ class SavedFileOrderTest extends Scenario {
         cluster.runFor(2 * SECOND);
     }
 
-    @Test
+    @OnBothWritePaths
     void laterWritesOfAPartitionReplaceItsPartOfABatch() {
         loseWrite(OTHER_NODES, Mutation.delete(PROFILE), this::writeBatchAndReplaceItsSecondPart);
 
         assertResultOfSteps(Map.of(FIRST_ORDER, createValue(1), THIRD_ORDER, NEW_VALUE));
     }
 
-    @Test
+    @OnBothWritePaths
     void batchOfACoordinatorLeavesAnIntactPartitionUnchanged() {
         loseWrite(OWNERS, Mutation.delete(BILLING), this::writeBatchAndReplaceItsSecondPart);
 
         assertResultOfSteps(Map.of(FIRST_ORDER, createValue(1), THIRD_ORDER, NEW_VALUE));
     }
 
-    @Test
+    @OnBothWritePaths
     void recursiveDeleteOfAPartitionLeavesAnIntactPartitionUnchanged() {
         loseWrite(OTHER_NODES, Mutation.delete(PROFILE), () -> {
             writeMutations(Mutation.put(SECOND_ORDER, OLD_VALUE));
@@ -71,7 +75,7 @@ class SavedFileOrderTest extends Scenario {
                 .containsOnly(ORDERS);
     }
 
-    @Test
+    @OnBothWritePaths
     void recursiveDeleteWithinAPartitionPrecedesItsLaterPuts() {
         writeMutations(Mutation.put(SECOND_ORDER + "/items/1", OLD_VALUE));
         loseWrite(
@@ -85,8 +89,9 @@ class SavedFileOrderTest extends Scenario {
 
     /** The end of the first batch and all of the second one are in the gap. */
     @Test
+    @LegacyWritePath
     void openTransactionPrecedesTheLaterBatchesAndWrites() {
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        MessageHold finishes = holdMessages(Scenario::hasFinish);
         client.write(List.of(createBatch(1)));
         awaitHeldMessage(finishes);
         cluster.runFor(SECOND);
@@ -98,7 +103,7 @@ class SavedFileOrderTest extends Scenario {
         assertResultOfSteps(Map.of(FIRST_ORDER, createValue(2), THIRD_ORDER, createValue(2)));
     }
 
-    @Test
+    @OnBothWritePaths
     void setOfAnArcThatItsPeersRepairedIsMarked() {
         splitBefore(ORDERS + "/10");
         cluster.runFor(SECOND);
@@ -121,6 +126,7 @@ class SavedFileOrderTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void batchAfterARecentSplitLeavesAnIntactPartitionUnchanged() {
         splitBefore(ORDERS + "/10");
         loseWrite(OWNERS, Mutation.delete(BILLING), () -> {
@@ -131,7 +137,7 @@ class SavedFileOrderTest extends Scenario {
         assertResultOfSteps(Map.of(FIRST_ORDER, OLD_VALUE, MIDDLE_ORDER, NEW_VALUE, SECOND_ORDER, NEW_VALUE));
     }
 
-    @Test
+    @OnBothWritePaths
     void recursiveDeleteWithinTheChildOfARecentSplitIsOrdered() {
         splitBefore(ORDERS + "/10");
         writeMutations(Mutation.put(MIDDLE_ORDER + "/items/1", OLD_VALUE));
@@ -142,6 +148,7 @@ class SavedFileOrderTest extends Scenario {
     }
 
     @Test
+    @LegacyWritePath
     void batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterIntactWrites() {
         loseWriteBesideALaggingOwner();
         acceptLoss();
@@ -151,15 +158,46 @@ class SavedFileOrderTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("the documents after the steps.*users/1/orders/21")
-    void batchThatOnlyALaggingOwnerLacksIsNotOrderedAfterARestartOfTheCoordinator() {
+    @LegacyWritePath
+    void batchThatOnlyALaggingOwnerLacksNamesItsEntryAndTransactionAfterARestartOfTheCoordinator() {
         loseWriteBesideALaggingOwner();
         healCluster();
         cluster.runFor(5 * SECOND);
+        ArcReplica partition = cluster.getNode("n4").getProcess().getEndpoint().getReplicas().getAll().stream()
+                .filter(replica -> replica.getArcId() != Arc.CONTROLLER_ID)
+                .findFirst()
+                .orElseThrow();
+        long finishedNumber =
+                partition.findMachine().getTransactions().lastFinished().number();
+        long term = inspector.findReplica("n1", ARC_ID).getRaft().getTerm();
         restartNodes(OWNERS);
         acceptLoss();
 
-        assertResultOfSteps(Map.of(FIRST_ORDER, createValue(1), THIRD_ORDER, NEW_VALUE));
+        assertThat(cluster.getNode("n1").getSavedFiles().listLines(name -> name.endsWith("-batch")))
+                .extracting(Line::origin)
+                .containsOnly(Origin.ofEntry(ARC_ID, term, finishedNumber, finishedNumber));
+        writeMutations(Mutation.deleteRecursive(ROOT));
+    }
+
+    @Test
+    @LegacyWritePath
+    void recordsOfAPartitionAreOrderedByIndexAndShareTheTransactionOfTheCoordinator() {
+        loseWrite(OTHER_NODES, Mutation.delete(PROFILE), this::writeBatchAndReplaceItsSecondPart);
+
+        Origin coordinatorOrigin =
+                cluster.getNode("n1").getSavedFiles().listLines().getFirst().origin();
+        List<Line> lines = cluster.getNode("n4").getSavedFiles().listLines().stream()
+                .filter(line -> PositionCodec.decodePath(line.position()).equals(THIRD_ORDER))
+                .sorted(Comparator.comparingLong(line -> line.origin().index()))
+                .toList();
+        assertThat(coordinatorOrigin.transactionNumber()).isPositive();
+        assertThat(lines)
+                .allMatch(line -> line.origin().term() > 0 && line.origin().arcId() != ARC_ID)
+                .extracting(
+                        line -> new String(line.json(), UTF_8),
+                        line -> line.origin().transactionNumber())
+                .containsExactly(tuple(createValue(1), coordinatorOrigin.transactionNumber()), tuple(NEW_VALUE, 0L));
+        writeMutations(Mutation.deleteRecursive(ROOT));
     }
 
     private void loseWriteBesideALaggingOwner() {

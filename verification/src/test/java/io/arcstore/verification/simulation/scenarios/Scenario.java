@@ -5,13 +5,17 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import io.arcstore.controller.MemberTree;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.port.NodeOptions;
+import io.arcstore.protocol.CommitRequest;
+import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.ObservedDocument;
+import io.arcstore.verification.simulation.WritePath;
 import io.arcstore.verification.simulation.checks.ClusterChecker;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.ClusterInspector;
@@ -19,7 +23,6 @@ import io.arcstore.verification.simulation.cluster.Operator;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.cluster.SimulatedCluster;
-import io.arcstore.verification.simulation.environment.Environment;
 import io.arcstore.verification.simulation.environment.EventLoop;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import io.arcstore.verification.simulation.environment.MessageHold.Envelope;
@@ -54,7 +57,7 @@ abstract class Scenario {
     static final int MAX_DEDUPLICATION_ENTRIES = 64;
     static final long DEMOTION_NANOS = 10 * SECOND;
 
-    private static final NodeOptions OPTIONS = new NodeOptions(
+    static final NodeOptions OPTIONS = new NodeOptions(
             1 << 20, 2048, 1 << 16, 1 << 16, MAX_DEDUPLICATION_ENTRIES, DEMOTION_NANOS, MemberTree.DEFAULT_FAN_OUT);
 
     /** A change of the arc that a script makes at its critical moment. */
@@ -81,7 +84,7 @@ abstract class Scenario {
     }
 
     Scenario(ClusterConfig config) {
-        cluster = SimulatedCluster.start(Environment.create(1, null), config);
+        cluster = WritePath.startCluster(1, config);
         checker = ClusterChecker.attachTo(cluster);
         inspector = cluster.getInspector();
         operator = cluster.getOperator();
@@ -252,12 +255,48 @@ abstract class Scenario {
         return envelope.message() instanceof PeerMessage.Call call && requestType.isInstance(call.request());
     }
 
+    /** Returns whether {@code envelope} asks a part of a batch across arcs to prepare, on the write path of the test. */
+    static boolean hasPrepare(Envelope envelope) {
+        return hasCall(
+                envelope,
+                WritePath.isLegacy() ? PartitionRequest.PrepareParticipant.class : CommitRequest.Prepare.class);
+    }
+
+    static boolean hasFinish(Envelope envelope) {
+        return hasCall(
+                envelope, WritePath.isLegacy() ? PartitionRequest.FinishParticipant.class : CommitRequest.Finish.class);
+    }
+
+    /** Requires the acknowledgement of {@code batch} on the legacy path. With change sets, it follows the finish messages. */
+    static void awaitLegacyAcknowledgement(Reply<Long> batch) {
+        if (WritePath.isLegacy()) {
+            batch.awaitValue();
+        }
+    }
+
     /** Returns the response, and throws if it is an error. */
     final Response callNode(String nodeId, Request request) {
         List<Response> responses = new ArrayList<>();
         cluster.createClient().getProcess().getRouter().callNode(nodeId, request, 60 * SECOND, responses::add);
         cluster.waitUntil(nodeId + " answers", () -> !responses.isEmpty());
         return responses.getFirst().requireType(Response.class);
+    }
+
+    /** Only a replica of the legacy path reads the documents of its entries. Any other finds their damage in a scrub. */
+    final void revealDamageWithoutReplay() {
+        if (!WritePath.isLegacy()) {
+            OWNERS.forEach(nodeId -> getDisk(nodeId).getStore().verifyFiles(Long.MAX_VALUE, _ -> {}));
+        }
+    }
+
+    final void salvageDamagedOwners() {
+        cluster.waitUntil("the arc is salvaged", () -> {
+            OWNERS.forEach(nodeId -> callNode(nodeId, new ScrubRequest.RepairDamage(/* acceptsLoss= */ true)));
+            cluster.runFor(SECOND);
+            return OWNERS.stream()
+                    .noneMatch(nodeId -> getDisk(nodeId).getStore().isDamaged());
+        });
+        checker.awaitConvergence();
     }
 
     final void exceedRetainedLog() {

@@ -15,19 +15,23 @@ import io.arcstore.protocol.RepairResponse;
 import io.arcstore.protocol.ScrubRequest;
 import io.arcstore.protocol.wire.Codec;
 import io.arcstore.storage.api.StoreOperation;
+import io.arcstore.verification.simulation.OnBothWritePaths;
+import io.arcstore.verification.simulation.WritePath;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** The verification of files, and the comparison of replicas. */
 class ScrubTest extends DamageScenario {
-    @Test
+    @OnBothWritePaths
     void comparisonRepairsTheDocumentsAndTheVersionOfAReplicaThatHasDiverged() {
         getStore("n2").injectDivergence(new StoreOperation.DeleteDocument(ARC_ID, 0, getPosition(1)));
-        patchOrders(0, 1, 2).awaitValue();
+        // A logged patch then fails on n2 alone, whose last version diverges too. A change set would overwrite the
+        // order.
+        patchOrders(0, WritePath.isLegacy() ? 1 : 3, 2).awaitValue();
         client.put(PROFILE, NEW_VALUE).awaitValue();
 
-        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(2, 0));
+        assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(WritePath.isLegacy() ? 2 : 1, 0));
         cluster.runFor(3 * SECOND);
 
         assertThat(compareReplicas()).isEqualTo(new RepairResponse.Comparison(0, 0));

@@ -10,12 +10,12 @@ import io.arcstore.protocol.Request;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import java.util.Objects;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +36,7 @@ class SealTest extends Scenario {
         COORDINATOR_DRAIN
     }
 
-    @Test
+    @OnBothWritePaths
     void readContactsNoPartitionWhoseOrdersWereDeleted() {
         createSealedPartitions();
         MessageHold partitionRequests = holdMessages(envelope -> OTHER_NODES.contains(envelope.receiverId())
@@ -83,7 +83,7 @@ class SealTest extends Scenario {
         }
     }
 
-    @Test
+    @OnBothWritePaths
     void coordinatorThatMissedTheSplitOfASealedPartitionSeesALaterPut() {
         createSealedPartitions();
         SimulatedClient sealReader = awaitSkippedSeal();
@@ -96,10 +96,10 @@ class SealTest extends Scenario {
         assertLastOrder(NEW_VALUE);
     }
 
-    @Test
+    @OnBothWritePaths
     void batchAcrossASealedPartitionIsVisibleOnceItIsDecided() {
         createSealedPartitions();
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        MessageHold finishes = holdMessages(Scenario::hasFinish);
         client.write(List.of(Mutation.put(BILLING, NEW_VALUE), Mutation.put(NEW_ORDER, NEW_VALUE)));
         awaitHeldMessage(finishes);
 
@@ -110,7 +110,7 @@ class SealTest extends Scenario {
         assertThat(awaitValues(read)).containsExactly(NEW_VALUE, NEW_VALUE);
     }
 
-    @Test
+    @OnBothWritePaths
     void delayedSealRequestDoesNotHideALaterPut() {
         createEmptiedPartitions();
         MessageHold sealRequests = holdMessages(envelope -> hasCall(envelope, PartitionRequest.SealPartition.class));

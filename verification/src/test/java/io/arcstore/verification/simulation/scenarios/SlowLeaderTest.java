@@ -5,6 +5,7 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.testing.ExpectedFailure;
 import io.arcstore.verification.simulation.SlowNodeFault;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
@@ -72,6 +73,37 @@ class SlowLeaderTest extends Scenario {
         runLoad(2 * SECOND);
 
         assertThat(countLeaderships("n1") + countLeaderships("n2")).isZero();
+    }
+
+    @Test
+    void healthyNodesKeepTheirLeadershipsWhileMostPeersFreezeTogether() {
+        long leadershipCount = countLeaderships("n5") + countLeaderships("n6");
+
+        for (int freezeIndex = 0; freezeIndex < 24; freezeIndex++) {
+            Stream.of("n1", "n2", "n3", "n4")
+                    .forEach(nodeId ->
+                            cluster.getNode(nodeId).getProcess().getLoop().stallFor(80 * SECOND / 1000));
+            runLoad(SECOND / 4);
+
+            assertThat(countLeaderships("n5") + countLeaderships("n6")).isGreaterThanOrEqualTo(leadershipCount);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the reported lag")
+    void nodeReportsPausesWhosePeriodIsAMultipleOfItsRounds() {
+        for (int pauseIndex = 0; pauseIndex < 30; pauseIndex++) {
+            getLoop("n1").stallFor(SECOND / 20);
+            runLoad(SECOND / 5);
+        }
+
+        assertThat(cluster.getNode("n1")
+                        .getProcess()
+                        .getEndpoint()
+                        .collectDelays()
+                        .loopLagMicros())
+                .as("the reported lag in µs")
+                .isGreaterThan(15_000);
     }
 
     @Test

@@ -9,11 +9,11 @@ import io.arcstore.raft.RaftMessage;
 import io.arcstore.routing.Page;
 import io.arcstore.verification.history.Mutation;
 import io.arcstore.verification.history.SubringQuery;
+import io.arcstore.verification.simulation.OnBothWritePaths;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,7 +24,7 @@ class SplitTest extends Scenario {
     private static final List<SubringQuery> BOTH_DOCUMENTS =
             List.of(SubringQuery.ofDocument(BILLING), SubringQuery.ofDocument(PROFILE));
 
-    @Test
+    @OnBothWritePaths
     void followerDoesNotVoteInAChildArcBeforeItAppliesTheSplit() {
         MessageHold appends = holdMessagesTo("n3", RaftMessage.Append.class);
         long childId = splitBefore(PROFILE);
@@ -57,7 +57,7 @@ class SplitTest extends Scenario {
         }
     }
 
-    @Test
+    @OnBothWritePaths
     void followerCatchesUpAcrossASplitBySnapshots() {
         putBothDocuments(OLD_VALUE).awaitValue();
         checker.awaitConvergence();
@@ -75,7 +75,7 @@ class SplitTest extends Scenario {
         assertThat(getDisk("n3").getStore().getDocuments().getDocumentCount()).isEqualTo(1);
     }
 
-    @Test
+    @OnBothWritePaths
     void writeLoggedBehindASplitIsAppliedByTheChildArc() {
         MessageHold entries = holdEntries();
         operator.requestRangeSplit(PROFILE);
@@ -91,11 +91,11 @@ class SplitTest extends Scenario {
                 .isGreaterThan(version);
     }
 
-    @Test
+    @OnBothWritePaths
     void batchAcrossPartitionsIsNeverHalfVisible() {
         putBothDocuments(OLD_VALUE).awaitValue();
         moveArc(splitBefore(PROFILE), OTHER_NODES);
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
+        MessageHold finishes = holdMessages(Scenario::hasFinish);
         putBothDocuments(NEW_VALUE);
         awaitHeldMessage(finishes);
 
@@ -122,7 +122,7 @@ class SplitTest extends Scenario {
         }
     }
 
-    @Test
+    @OnBothWritePaths
     void readAcrossPartitionsNeverShowsALaterWriteWithoutAnEarlierOne() {
         putBothDocuments(OLD_VALUE).awaitValue();
         moveArc(splitBefore(PROFILE), OTHER_NODES);
@@ -139,7 +139,7 @@ class SplitTest extends Scenario {
     }
 
     /** The first partition fills the page, so the coordinator sends no validation. */
-    @Test
+    @OnBothWritePaths
     void cursorPageFromOnePartitionIsNotServedByItsDeposedLeader() {
         int limit = 50;
         SubringQuery query = SubringQuery.ofDescendants(ORDERS, 1, limit, true);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.client.ClusterStatus;
 import io.arcstore.client.NodeReport;
-import io.arcstore.model.testing.ExpectedFailure;
+import io.arcstore.model.Topology;
 import io.arcstore.protocol.Backlog;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.NodeReadiness;
@@ -13,7 +13,8 @@ import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.StopSafety;
-import io.arcstore.server.gateway.json.StatusSummary;
+import io.arcstore.protocol.UnderreplicatedArcs;
+import io.arcstore.server.health.StatusSummary;
 import io.arcstore.verification.simulation.environment.DiskImage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,15 +72,61 @@ class StatusTest extends Scenario {
     }
 
     @Test
-    @ExpectedFailure("the error of the write without n1")
     void leaderCannotStopWhileItsFollowersArePartitioned() {
         partitionHosts(List.of("n2"), List.of("n3"));
         client.put(PROFILE, OLD_VALUE).awaitValue();
         cluster.runFor(DEMOTION_NANOS + 5 * SECOND);
 
-        if (isSafeToStop("n1")) {
-            assertWriteSucceedsAfterKilling("n1");
-        }
+        assertThat(isSafeToStop("n1")).as("stopping the leader").isFalse();
+        assertThat(isSafeToStop("n2")).as("stopping one end of the link").isTrue();
+        assertWriteSucceedsAfterKilling("n2");
+    }
+
+    @Test
+    void idleNodesReportACutLinkAndItsRepair() {
+        cluster.runFor(2 * DEMOTION_NANOS);
+        partitionHosts(List.of("n2"), List.of("n3"));
+        cluster.runFor(8 * SECOND);
+        assertThat(isSafeToStop("n1")).isFalse();
+
+        cluster.runFor(2 * DEMOTION_NANOS);
+        healCluster();
+        cluster.runFor(8 * SECOND);
+
+        assertThat(isSafeToStop("n1")).isTrue();
+        assertWriteSucceedsAfterKilling("n1");
+    }
+
+    @Test
+    void ownerCannotStopWhileTheOtherTargetsOfAMoveArePartitioned() {
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
+        operator.requestMove(ARC_ID, List.of("n2", "n3", "n4")).awaitValue();
+        cluster.runFor(2 * SECOND);
+        assertThat(isSafeToStop("n2")).isTrue();
+
+        partitionHosts(List.of("n3"), List.of("n4"));
+        cluster.runFor(8 * SECOND);
+
+        assertThat(isSafeToStop("n2")).isFalse();
+    }
+
+    @Test
+    void arcCountsOnceAsUnderreplicatedWithAndWithoutALeader() {
+        assertThat(sumUnderreplicatedArcs()).isZero();
+        cluster.getNode("n1").kill();
+        cluster.runFor(5 * SECOND);
+        assertThat(sumUnderreplicatedArcs()).as("with two owners").isOne();
+
+        partitionHosts(List.of("n2"), List.of("n3"));
+        cluster.runFor(5 * SECOND);
+        assertThat(sumUnderreplicatedArcs())
+                .as("with two owners that are partitioned")
+                .isPositive();
+
+        cluster.getNode("n2").kill();
+        cluster.runFor(5 * SECOND);
+        assertThat(sumUnderreplicatedArcs()).as("with one owner").isOne();
     }
 
     @Test
@@ -143,6 +190,10 @@ class StatusTest extends Scenario {
 
     @Test
     void metricsShowARemovalThatCannotProceed() {
+        for (int id = 0; id < 50; id++) {
+            client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue();
+        }
+        cluster.runFor(2 * SECOND);
         cluster.getNode("n2").kill();
         cluster.getNode("n3").kill();
 
@@ -150,6 +201,32 @@ class StatusTest extends Scenario {
         cluster.runFor(30 * SECOND);
 
         assertThat(sumBacklogMetrics()).isPositive();
+        assertThat(fetchClusterStatus().getBacklogRecords()).isGreaterThanOrEqualTo(50);
+        assertThat(fetchClusterStatus().getBacklog().isExact()).isTrue();
+
+        cluster.getNode("n1").kill();
+        assertThat(fetchClusterStatus().getBacklog().isExact())
+                .as("without a reachable replica")
+                .isFalse();
+    }
+
+    @Test
+    void backlogHasTheDocumentsOfALeavingNodeForWhichNoMoveIsPlanned() {
+        for (int id = 0; id < 50; id++) {
+            client.put(ORDERS + "/" + id, NEW_VALUE).awaitValue();
+        }
+        cluster.runFor(2 * SECOND);
+        holdMessages(envelope -> envelope.carries(PeerMessage.SnapshotChunk.class));
+        operator.changeMembers(new ControllerRequest.RemoveNodes(List.of("n3"))).awaitValue();
+        Topology unplanned = cluster.getTopology();
+        assertThat(unplanned.getPlacement(ARC_ID).move()).isNull();
+        List<Response.NodeStatus> statuses = fetchClusterStatus().getNodeStatuses();
+
+        assertThat(Backlog.compute(unplanned, statuses).getRecords("n3")).isEqualTo(50);
+        assertThat(statuses.stream()
+                        .mapToLong(status -> Backlog.computeNodeShare(unplanned, status))
+                        .sum())
+                .isBetween(50L, 50L + statuses.size());
     }
 
     private boolean isSafeToStop(String nodeId) {
@@ -163,6 +240,12 @@ class StatusTest extends Scenario {
         assertThat(awaitErrorCode(client.put(PROFILE, NEW_VALUE)))
                 .as("the error of the write without %s", nodeId)
                 .isNull();
+    }
+
+    private long sumUnderreplicatedArcs() {
+        return fetchClusterStatus().getNodeStatuses().stream()
+                .mapToLong(status -> UnderreplicatedArcs.count(status, cluster.getTopology()))
+                .sum();
     }
 
     private long sumBacklogMetrics() {

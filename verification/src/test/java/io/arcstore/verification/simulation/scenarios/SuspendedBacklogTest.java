@@ -8,11 +8,13 @@ import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.NodeOptions;
 import io.arcstore.protocol.RepairRequest;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A replica that damage has suspended, on a node with the smallest memory. */
+@LegacyWritePath
 class SuspendedBacklogTest extends Scenario {
     private static final int DOCUMENT_BYTES = 1 << 20;
     private static final NodeOptions OPTIONS = NodeOptions.createDefault(MemoryBudget.MIN_HEAP_BYTES);

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
+import io.arcstore.verification.simulation.WritePath;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.cluster.SimulatedClient;
 import io.arcstore.verification.simulation.environment.MessageHold;
@@ -14,11 +17,11 @@ import org.junit.jupiter.api.Test;
 
 /** Calls that reach the leader while an earlier write to their root is not yet committed, applied or stored. */
 class UnappliedWriteTest extends Scenario {
-    @Test
+    @OnBothWritePaths
     void patchLoggedBehindADeleteDoesNotRestoreTheDocument() {
         client.put(PROFILE, createValue(1)).awaitValue();
         client.write(List.of(Mutation.patch(PROFILE, OLD_VALUE))).awaitValue();
-        assertThat(getCounter("n1", "resolved_writes")).isOne();
+        assertThat(getCounter("n1", "resolved_writes")).isEqualTo(WritePath.isLegacy() ? 1 : 0);
 
         MessageHold entries = holdEntries();
         client.delete(PROFILE);
@@ -33,6 +36,7 @@ class UnappliedWriteTest extends Scenario {
 
     /** The put follows a patch of another root, whose large document the leader reads from a slow disk. */
     @Test
+    @LegacyWritePath
     void leaderWaitsForTheWriteThatAFollowerHasServed() {
         roots.add("users/2");
         SimulatedClient leaderClient = createClientOf("n1");
@@ -56,6 +60,7 @@ class UnappliedWriteTest extends Scenario {
 
     /** The batch patches too many documents to be resolved, and only the follower has cached them. */
     @Test
+    @LegacyWritePath
     void followerServesABatchOnlyAfterTheLeaderHasAppliedIt() {
         List<String> coordinates = List.of(PROFILE, BILLING, ORDERS);
         SimulatedClient leaderClient = createClientOf("n1");
@@ -81,7 +86,7 @@ class UnappliedWriteTest extends Scenario {
         assertThat(batch.awaitValue()).isEqualTo(batchVersion);
     }
 
-    @Test
+    @OnBothWritePaths
     void uncachedReadSeesTheChangesThatTheStoreHasNotWritten() {
         client.put(PROFILE, OLD_VALUE).awaitValue();
         client.put(BILLING, OLD_VALUE).awaitValue();

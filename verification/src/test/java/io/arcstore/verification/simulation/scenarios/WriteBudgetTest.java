@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.node.replica.ArcReplica;
 import io.arcstore.node.state.ArcStateMachine;
-import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.verification.history.Mutation;
+import io.arcstore.verification.simulation.LegacyWritePath;
+import io.arcstore.verification.simulation.OnBothWritePaths;
+import io.arcstore.verification.simulation.WritePath;
 import io.arcstore.verification.simulation.cluster.ClusterConfig;
 import io.arcstore.verification.simulation.cluster.Reply;
 import io.arcstore.verification.simulation.environment.MessageHold;
@@ -28,7 +30,7 @@ class WriteBudgetTest extends Scenario {
         super(CONFIG);
     }
 
-    @Test
+    @OnBothWritePaths
     void followerThatCannotApplyBoundsTheEntriesOfAllItsArcs() {
         long limitBytes = CONFIG.options().memory().getUnappliedLogBytes();
         List<String> writtenRoots = LongStream.rangeClosed(1, ARC_COUNT)
@@ -49,7 +51,7 @@ class WriteBudgetTest extends Scenario {
                 .isBetween(limitBytes, limitBytes + 2L * DOCUMENT_BYTES);
     }
 
-    @Test
+    @OnBothWritePaths
     void oneLargeWriteWaitsForTheBacklogOfItsLeaderAndASecondIsRefused() {
         moveLeadership(1, "n1");
         moveLeadership(2, "n2");
@@ -70,21 +72,31 @@ class WriteBudgetTest extends Scenario {
         assertThat(awaitErrorCode(first)).isNull();
     }
 
-    @Test
+    @OnBothWritePaths
     void preparedPartitionKeepsItsPatchInsteadOfTheResultAlsoAcrossARestart() {
         long partitionId = createPartitionWithLargeDocument();
-        MessageHold finishes = holdMessages(envelope -> hasCall(envelope, PartitionRequest.FinishParticipant.class));
-        patchAcrossPartitions(NEW_VALUE).awaitValue();
+        MessageHold finishes = holdMessages(Scenario::hasFinish);
+        Reply<Long> batch = patchAcrossPartitions(NEW_VALUE);
+        awaitLegacyAcknowledgement(batch);
         awaitHeldMessage(finishes);
-        assertThat(getMachine(getReplica(partitionId)).getTransactions().countBytes())
+        ArcStateMachine machine = getMachine(getReplica(partitionId));
+        assertThat(
+                        WritePath.isLegacy()
+                                ? machine.getTransactions().countBytes()
+                                : machine.getTransactionRows()
+                                        .listIntents()
+                                        .getFirst()
+                                        .countBytes())
                 .isBetween(1L, 1024L);
 
         restartNodes(OWNERS, finishes::release);
 
         assertThat(client.awaitJson(PROFILE)).isEqualTo(LARGE_PREFIX + ",\"patched\":true}");
+        assertThat(awaitErrorCode(batch)).isNull();
     }
 
     @Test
+    @LegacyWritePath
     void transactionWaitsForAPartitionThatIsEvaluatingAndPreparesItOnce() {
         long partitionId = createPartitionWithLargeDocument();
         long lastIndex = getReplica(partitionId).getRaft().getLog().getLastIndex();
@@ -98,6 +110,19 @@ class WriteBudgetTest extends Scenario {
         assertThat(getReplica(partitionId).getRaft().getLog().getLastIndex()).isEqualTo(lastIndex + 1);
         healCluster();
         assertThat(awaitErrorCode(write)).isNull();
+    }
+
+    @Test
+    void transactionWaitsForAPartitionWhoseStoreHangs() {
+        createPartitionWithLargeDocument();
+        enableUntilHealed(getDisk("n2")::setStoreHung);
+
+        Reply<Long> write = patchAcrossPartitions(LARGE_PREFIX + "}");
+        cluster.runFor(3 * SECOND + 500 * MILLISECOND);
+        healCluster();
+
+        assertThat(awaitErrorCode(write)).isNull();
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(LARGE_PREFIX + ",\"patched\":true}");
     }
 
     /** Returns the id of the partition, which n2 leads. n1 leads the coordinator arc. */

@@ -1,0 +1,3 @@
+package io.arcstore.bench.checkout;
+
+record Item(int sellerId, int itemId) {}
