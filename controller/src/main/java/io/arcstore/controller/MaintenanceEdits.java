@@ -29,6 +29,9 @@ final class MaintenanceEdits {
             throw AdminEdits.createRefusal(
                     "the duration is " + request.durationMillis() + " ms; expected 1 second to 30 days");
         }
+        if (isInForce(topology, request)) {
+            return;
+        }
         List<String> earlierNodeIds = topology.getCluster().listMaintenanceNodeIds();
         Set<String> stoppedNodeIds = new HashSet<>(earlierNodeIds);
         stoppedNodeIds.addAll(nodeIds);
@@ -92,6 +95,17 @@ final class MaintenanceEdits {
                         .distinct()
                         .toList());
         draft.setRebalancing(true);
+    }
+
+    /** Returns whether a copy of {@code request} has started these maintenances, so that this one is no renewal. */
+    private static boolean isInForce(Topology topology, ControllerRequest.StartMaintenance request) {
+        return request.epoch() != ControllerRequest.ANY_EPOCH
+                && topology.getCluster().maintenances().stream()
+                        .filter(maintenance -> maintenance.startEpoch() > request.epoch()
+                                && maintenance.durationMillis() == request.durationMillis())
+                        .map(Maintenance::nodeId)
+                        .toList()
+                        .containsAll(request.nodeIds());
     }
 
     private static List<String> validateNodeIds(Topology topology, List<String> nodeIds) {

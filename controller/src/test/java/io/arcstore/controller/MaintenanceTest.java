@@ -157,6 +157,17 @@ class MaintenanceTest {
     }
 
     @Test
+    void copyOfAStartSucceedsWithoutARenewal() {
+        ControllerRequest start =
+                new ControllerRequest.StartMaintenance(cluster.getTopology().getEpoch(), SECOND_ZONE, 60_000);
+        cluster.call(start);
+        var maintenances = cluster.getTopology().getCluster().maintenances();
+
+        assertThat(cluster.call(start)).isInstanceOf(ControllerResponse.Committed.class);
+        assertThat(cluster.getTopology().getCluster().maintenances()).isEqualTo(maintenances);
+    }
+
+    @Test
     void delayedStartCannotUndoAnEnd() {
         ControllerRequest start =
                 new ControllerRequest.StartMaintenance(cluster.getTopology().getEpoch(), SECOND_ZONE, 60_000);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>So several copies of a request can be in progress. One that names an epoch is refused only once the cluster state has
  * changed after that epoch, which the controller commits if necessary. No copy takes effect after that, under any leader.
+ * An earlier copy may have taken effect, so the router reports a stale epoch after an unanswered attempt as OUTCOME_UNKNOWN.
  */
 public sealed interface ControllerRequest extends Request {
     /** The epoch of a change that is not fenced: a join, or a request of an earlier release. */

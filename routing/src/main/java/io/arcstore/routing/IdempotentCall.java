@@ -38,13 +38,30 @@ final class IdempotentCall extends ArcCall {
         return requestFactory.apply(arc);
     }
 
-    /** A controller that is too busy to handle this attempt has not voided an unanswered one. */
+    /**
+     * A controller that is too busy to handle this attempt has not voided an unanswered one. A stale epoch voids later copies, but
+     * another attempt may have caused it. The caller would answer CONDITION_FAILED with a new request, which would then take effect twice.
+     */
     @Override
     Response.@Nullable ErrorResponse resolveRefusal(Attempt attempt, Response.ErrorResponse errorResponse) {
-        return attempt.request instanceof ControllerRequest
-                        && errorResponse.code() == ErrorCode.OVERLOADED
-                        && mayBeApplied()
-                ? null
-                : super.resolveRefusal(attempt, errorResponse);
+        if (attempt.request instanceof ControllerRequest request && mayBeApplied()) {
+            if (errorResponse.code() == ErrorCode.OVERLOADED) {
+                return null;
+            }
+            if (errorResponse.code() == ErrorCode.CONDITION_FAILED && !isIrreversible(request)) {
+                return hasUnansweredAttempt()
+                        ? Response.ErrorResponse.of(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "an unanswered attempt may have taken effect before a later change, so check the state"
+                                        + " before you repeat it: " + errorResponse.message())
+                        : null;
+            }
+        }
+        return super.resolveRefusal(attempt, errorResponse);
+    }
+
+    /** No request undoes these, so a repetition only continues them. */
+    private static boolean isIrreversible(ControllerRequest request) {
+        return request instanceof ControllerRequest.SplitRoot || request instanceof ControllerRequest.FinalizeUpgrade;
     }
 }

@@ -31,7 +31,7 @@ public final class ControllerCalls {
                 .requireType(responseType);
     }
 
-    /** Sends a request that relies on the latest epoch, and a new one if another change commits in between. */
+    /** Sends a request that relies on the latest epoch, and a new one after CONDITION_FAILED, which proves that the first had no effect. */
     public static <T extends Response> T callAtLatestEpoch(
             ArcstoreClient client, LongFunction<ControllerRequest> createRequest, Class<T> responseType) {
         return callAtLatestEpoch(client, createRequest, responseType, Deadline.NONE);

@@ -143,9 +143,11 @@ public record RestoreJob(
             });
             refusedRoots.restoreRoots();
             for (IndexDefinition index : indexes) {
-                var request = new ControllerRequest.CreateIndex(
-                        index, new SecureRandom().nextLong(), ControllerRequest.ANY_EPOCH);
-                RunRecord.commitChange(() -> ControllerCalls.call(client, request, ControllerResponse.Committed.class));
+                long indexId = new SecureRandom().nextLong();
+                RunRecord.commitChange(() -> ControllerCalls.callAtLatestEpoch(
+                        client,
+                        epoch -> new ControllerRequest.CreateIndex(index, indexId, epoch),
+                        ControllerResponse.Committed.class));
             }
             record.endRun();
             return counts;
