@@ -269,6 +269,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 
 ### Bugs: storage
 
+- [Slow syncs on all nodes failed every write](slow-syncs-stop-all-writes.md)
 - [Without a free inode, deletes freed nothing](compaction-without-inodes.md)
 - [The end of an open RocksDB](database-shutdown.md)
 - [A deleted store ended a running node](deleted-store-ends-node.md)

@@ -623,7 +623,8 @@ public final class Node implements NodeEndpoint {
     private void sendHeartbeats() {
         DiskSpace space = context.log().getDiskSpace();
         NodeHealth health = new NodeHealth(
-                context.log().isStalled() || context.store().isStalled(),
+                context.log().isStalled(context.peers().canPeersTakeOver())
+                        || context.store().isStalled(),
                 space.isFull(),
                 isStopping,
                 space.isCritical());

@@ -55,6 +55,9 @@ public final class PeerMonitor {
     /** How long a peer is reachable before it is given leaderships, so that a flapping node is not. */
     private static final long STABLE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    /** A peer whose appends take this long is no substitute for a slow disk. */
+    private static final long SLOW_DISK_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
     private static final int LATE_LEADER_SLOW_ROUNDS = 20;
 
     /** Each of two clocks may be slewed by 500 parts per million. */
@@ -108,6 +111,11 @@ public final class PeerMonitor {
 
         boolean isMeasured() {
             return isSharingArc && state.isReachable() && link.findReport() != null;
+        }
+
+        boolean canTakeOver() {
+            DelayReport report = link.findReport();
+            return state.isReachable() && (report == null || report.disk().rareMicros() < SLOW_DISK_MICROS);
         }
 
         boolean isSlow() {
@@ -226,6 +234,11 @@ public final class PeerMonitor {
                 .filter(peer -> peer.isSharingArc && !peer.state.isReachable())
                 .map(peer -> peer.id)
                 .toList();
+    }
+
+    /** Returns whether every peer that shares an arc is reachable and has a fast disk, so that no arc needs this node. */
+    public boolean canPeersTakeOver() {
+        return peers.values().stream().allMatch(peer -> !peer.isSharingArc || peer.canTakeOver());
     }
 
     public NodeHealth getOwnHealth() {

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,15 +33,13 @@ public final class SharedLog {
     /** The tag of the command that an arc with idempotency keys logs periodically, also without a write. */
     public static final int KEY_TICK_TAG = 41873;
 
-    /** An append that takes longer than this marks the disk as stalled, which moves the leaderships away. */
-    private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private final LogStore logStore;
     private final RestartMemory restartMemory;
     private final long nonce;
     private final LongSupplier nanoClock;
     private final Runnable flushRequester;
     private final long maxUnsyncedBytes;
+    private final StallTimeout stallTimeout;
     private final Deque<Long> appendStartNanos = new ArrayDeque<>();
     private final List<String> damageDescriptions = new ArrayList<>();
     private final PeerLineages peerLineages = new PeerLineages();
@@ -112,6 +109,7 @@ public final class SharedLog {
         this.nanoClock = nanoClock;
         this.flushRequester = flushRequester;
         this.maxUnsyncedBytes = maxUnsyncedBytes;
+        this.stallTimeout = new StallTimeout(nanoClock.getAsLong());
     }
 
     public void replay(ReplayListener listener) {
@@ -232,7 +230,10 @@ public final class SharedLog {
         long submittedBytes = appendedBytes;
         appendStartNanos.addLast(nanoClock.getAsLong());
         Runnable onDurable = () -> {
-            maxSyncNanos = Math.max(maxSyncNanos, nanoClock.getAsLong() - appendStartNanos.removeFirst());
+            long nowNanos = nanoClock.getAsLong();
+            long durationNanos = nowNanos - appendStartNanos.removeFirst();
+            maxSyncNanos = Math.max(maxSyncNanos, durationNanos);
+            stallTimeout.recordAppend(durationNanos, nowNanos);
             syncedBytes = submittedBytes;
             durableSequence = sequence;
             requireSequence(sequence);
@@ -274,8 +275,9 @@ public final class SharedLog {
         return maxUnsyncedBytes;
     }
 
-    public boolean isStalled() {
-        return isRefusingEntries || getPendingSyncNanos() > STALL_NANOS;
+    /** Returns whether the peers should treat this node as unreachable; see {@link StallTimeout}. */
+    public boolean isStalled(boolean canPeersTakeOver) {
+        return isRefusingEntries || getPendingSyncNanos() > stallTimeout.getNanos(canPeersTakeOver);
     }
 
     /** Returns the longest time that an append has taken since the previous call, or is still taking. */
