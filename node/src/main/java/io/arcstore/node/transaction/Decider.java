@@ -63,7 +63,10 @@ final class Decider extends DecidingPart implements VoteCollector.Listener {
     /** Whether a commit row is proposed, so that only a decider that is current may abort the intents. */
     private boolean mayBeCommitted;
 
-    /** Whether its own part is likely to fail, and is therefore evaluated once before the others are prepared. */
+    /**
+     * Whether its own part is likely to fail, and is therefore evaluated once before the others are prepared. That part must have the
+     * idempotency key, because the result of a repetition overrides any refusal.
+     */
     private boolean isFailureLikely;
 
     /** Continues the attempt while it waits for a predecessor. */
@@ -84,7 +87,7 @@ final class Decider extends DecidingPart implements VoteCollector.Listener {
                 transactions.services.createId(),
                 ownPart.primary(),
                 restart == null ? getStartStamp() : restart.startStamp());
-        this.isFailureLikely = transactions.recentFailures.contains(ownPart.primary());
+        this.isFailureLikely = ownPart.hasFirstStatement() && transactions.recentFailures.contains(ownPart.primary());
         this.backoffNanos = restart == null ? MIN_BACKOFF_NANOS : restart.backoffNanos();
         this.timeoutCode = restart == null ? ErrorCode.UNAVAILABLE : restart.finalCode();
     }

@@ -36,6 +36,19 @@ class TransactionKeyTest extends TransactionScenario {
         assertCheckout(true);
     }
 
+    @Test
+    void repetitionGetsTheOriginalResultBehindAFenceAfterAFailureOnItsCounter() {
+        WriteResult original =
+                client.executeTransaction(createCheckout(1), "key").awaitValue();
+        assertThat(awaitErrorCode(
+                        sendTransaction(createIncrement(STOCK, -INITIAL_STOCK), Mutation.put(PROFILE, NEW_VALUE))))
+                .isEqualTo(ErrorCode.CONDITION_FAILED);
+
+        operator.awaitDrain(cluster.getNodeIds());
+        assertThat(repeatTransaction(createCheckout(1)).awaitValue()).isEqualTo(original);
+        operator.awaitResume();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keyOfAnotherRequestIsRefused(boolean isKeyInDecider) {
