@@ -183,6 +183,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [One write with an oversized position ended a node](oversized-position-in-write.md)
 - [A clock that was ahead evicted the results of retries](result-eviction-clock.md)
 - [A leader with a slow link was not replaced](slow-link-keeps-leader.md)
+- [A repeated checkout got DRAINING after its item had sold out](repetition-after-sold-out.md)
 
 ### Bugs: split roots
 
@@ -355,6 +356,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [Lost and malformed standard output](unreported-output-errors.md)
 - [A stale version matched after `export` and `import`](version-matches-after-import.md)
 - [Wide reads exhausted the heap of a gateway](wide-reads-exhaust-gateway.md)
+- [The history of many arcs exceeded the header limits of HTTP libraries](history-header-of-many-arcs.md)
 
 ### Bugs: security
 
@@ -372,6 +374,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [`token list` and `token revoke` failed with a pipe as the token file](token-file-read-twice.md)
 - [Truncated CA and token files were loaded](truncated-credential-files.md)
 - [A node loaded certificates with which it could not work](unusable-certificate-loaded.md)
+- [A waiting read of a feed outlived its token](feed-wait-outlives-token.md)
 
 ### Bugs: formats and upgrades
 

@@ -135,6 +135,22 @@ def test_outdated_routes_are_corrected_by_the_refusal(driver: Driver, cluster: C
         wait_until(lambda: not is_called(driver, outdated, root))
 
 
+def test_the_entries_in_a_result_are_returned(driver: Driver, cluster: Cluster, root: str) -> None:
+    returned_entries: list[set[str]] = []
+
+    def record_entries(exchange: Exchange) -> None:
+        returned_entries.append(set(exchange.headers["arcstore-history"].split(",")))
+        exchange.send_reply(200, EMPTY_PAGE)
+
+    page = b'{"history": "0000-ffff.0.2=6", "subrings": [{"documents": []}]}'
+    with Proxy(cluster.url) as proxy:
+        proxy.faults = [create_reply(200, page, arcstore_history="*.0=1,0000-ffff.0.1=5"), record_entries]
+        driver.connect(urls=[proxy.url], token=cluster.token, discover_nodes=False)
+        for _ in range(2):
+            driver.call("get", root)
+    assert returned_entries == [{"*.0=1", "0000-ffff.0.1=5", "0000-ffff.0.2=6"}]
+
+
 def test_the_greatest_entry_of_each_name_is_returned(driver: Driver, cluster: Cluster, root: str) -> None:
     returned_entries: list[set[str]] = []
 

@@ -129,13 +129,17 @@ export class Caller {
       }
       const attempt = classifyAttempt(server.url, outcome, call.requiredField);
       if ('result' in attempt) {
+        const { history: furtherEntries, ...result } = attempt.result as { history?: string };
+        if (furtherEntries) {
+          this.#history.recordHeader(furtherEntries);
+        }
         // Only nodes have a history.
         if (this.#discoversNodes && !this.#history.isEmpty) {
           this.#servers.refreshRoutes(server, this.#headers);
         }
         this.#balancer.recordResponse(server);
         this.#budget.recordSuccess();
-        return attempt.result as Result;
+        return result as Result;
       }
       isAmbiguous ||= attempt.isAmbiguous;
       error = attempt.error;

@@ -115,10 +115,13 @@ export interface components {
             /** @description For a count: the number of selected documents up to the cursor. */
             count?: number;
         };
+        /** @description Only from a node: the entries that exceed the header Arcstore-History. */
+        History: string;
         Page: {
             epoch: number;
             nodes: string[];
             subrings: components["schemas"]["SubringResult"][];
+            history?: components["schemas"]["History"];
         };
         Error: {
             error: string;
@@ -144,6 +147,7 @@ export interface components {
         GetResult: {
             /** @description One for each coordinate; null for an absent document. */
             results: (components["schemas"]["VersionedDocument"] | null)[];
+            history?: components["schemas"]["History"];
         };
         /**
          * @example {
@@ -186,6 +190,7 @@ export interface components {
             documents: components["schemas"]["VersionedDocument"][];
             /** @description Null at the end. A page can be empty and still have one. */
             cursor: string | null;
+            history?: components["schemas"]["History"];
         };
         /**
          * @example {
@@ -234,6 +239,7 @@ export interface components {
             count?: number;
             /** @description The nodes that took part. */
             nodes: string[];
+            history?: components["schemas"]["History"];
         };
         /**
          * @example {
@@ -364,6 +370,7 @@ export interface components {
             version: components["schemas"]["Version"];
             /** @description One for each operation. */
             results: components["schemas"]["OperationResult"][];
+            history?: components["schemas"]["History"];
         };
         Route: {
             /** @description The least value of the first 32 bits of a root's hash. The next route ends the range. */

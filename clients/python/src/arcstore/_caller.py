@@ -122,6 +122,8 @@ class Caller:
                 self._history.record_header(outcome.history)
             result = classify_attempt(url, outcome, call.required_field)
             if not isinstance(result, AttemptFailure):
+                if further_entries := result.pop("history", None):
+                    self._history.record_header(further_entries)
                 self._balancer.record_response(url)
                 self._budget.record_success()
                 if call.is_page:

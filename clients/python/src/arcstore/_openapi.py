@@ -60,10 +60,13 @@ SubringResult = TypedDict("SubringResult", {
     "count": NotRequired[int],
 })
 
+History: TypeAlias = str
+
 Page = TypedDict("Page", {
     "epoch": int,
     "nodes": list[str],
     "subrings": list[SubringResult],
+    "history": NotRequired[History],
 })
 
 Error = TypedDict("Error", {
@@ -80,6 +83,7 @@ GetRequest = TypedDict("GetRequest", {
 
 GetResult = TypedDict("GetResult", {
     "results": list[VersionedDocument | None],
+    "history": NotRequired[History],
 })
 
 ScanRequest = TypedDict("ScanRequest", {
@@ -95,6 +99,7 @@ ScanRequest = TypedDict("ScanRequest", {
 ScanPage = TypedDict("ScanPage", {
     "documents": list[VersionedDocument],
     "cursor": str | None,
+    "history": NotRequired[History],
 })
 
 QueryRequest = TypedDict("QueryRequest", {
@@ -116,6 +121,7 @@ QueryPage = TypedDict("QueryPage", {
     "cursor": str | None,
     "count": NotRequired[int],
     "nodes": list[str],
+    "history": NotRequired[History],
 })
 
 FeedRequest = TypedDict("FeedRequest", {
@@ -178,6 +184,7 @@ OperationResult = TypedDict("OperationResult", {
 BatchResult = TypedDict("BatchResult", {
     "version": Version,
     "results": list[OperationResult],
+    "history": NotRequired[History],
 })
 
 Route = TypedDict("Route", {

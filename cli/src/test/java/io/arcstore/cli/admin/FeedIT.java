@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.cli.TestCluster;
+import io.arcstore.cli.data.GatewayClient;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.options.ClusterFile;
 import io.arcstore.model.ChangeFilter;
@@ -26,6 +27,10 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -133,6 +138,38 @@ class FeedIT {
     }
 
     @Test
+    void aWaitingReadGetsNoChangeFromAfterTheRevocationOfItsToken() throws Exception {
+        cluster.run("feed", "create", "wallets", "--prefix=wallets").requireSuccess();
+        String token = cluster.run("token", "create", "wallets", "--role=read")
+                .requireSuccess()
+                .strip();
+        String cursor = client.readFeed(new ChangeRequest.ReadFeed("wallets", 0, ChangeRequest.ReadFeed.NOW, 10, 0))
+                .cursor();
+        String body = "{\"cursor\":\"" + cursor + "\",\"wait_seconds\":60}";
+        List<String> urls = List.of(
+                cluster.getFile().gateway(), "http://" + cluster.getNode("n1").address());
+        try (ArcstoreClient limited = ArcstoreClient.connect(cluster.getFile().toClientOptions(directory, token));
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            CompletableFuture<FeedPage> nativeRead =
+                    limited.readFeedAsync(new ChangeRequest.ReadFeed("wallets", 0, cursor, 10, 60_000));
+            List<Future<Integer>> httpReads = urls.stream()
+                    .map(url -> executor.submit(() -> getFeedStatus(url, token, body)))
+                    .toList();
+
+            cluster.run("token", "revoke", "wallets").requireSuccess();
+            TestCluster.waitUntil(
+                    "the gateway refuses the token", () -> getFeedStatus(urls.getFirst(), token, "{}") == 401);
+            client.put("wallets/1", "1".getBytes(UTF_8));
+
+            for (Future<Integer> read : httpReads) {
+                assertThat(read.get()).isEqualTo(401);
+            }
+            assertThatThrownBy(nativeRead::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED);
+        }
+        cluster.run("feed", "delete", "wallets").requireSuccess();
+    }
+
+    @Test
     void consumerGetsEveryChangeThroughAKilledNode() throws Exception {
         cluster.run("feed", "create", "counters", "--prefix=counters").requireSuccess();
         Iterator<ChangeRecord> changes =
@@ -172,6 +209,12 @@ class FeedIT {
             }
         }
         throw new AssertionError("no node reports the lag of the feed");
+    }
+
+    private static int getFeedStatus(String url, String token, String body) {
+        try (GatewayClient http = new GatewayClient(url, token)) {
+            return http.sendRequest("POST", "/v1/feeds/wallets/read", body).statusCode();
+        }
     }
 
     private static void assertForbidden(Runnable call) {

@@ -13,7 +13,9 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -90,6 +92,29 @@ class NodeHttpIT {
                     .map(JsonNode::asInt)
                     .containsExactly(++count, count);
         }
+    }
+
+    @Test
+    void theHistoryOfManyArcsFitsTheDefaultLimitOfAProxy() throws IOException {
+        String transaction = IntStream.range(0, 100)
+                .mapToObj(index -> "{\"op\":\"put\",\"coordinate\":\"wide/" + index + "\",\"document\":1}")
+                .collect(Collectors.joining(",", "{\"operations\":[", "]}"));
+        Set<String> arcIds = new HashSet<>();
+        for (int index = 0; index < 100; index++) {
+            arcIds.add(parseBody(sendRequest(listUrls().getFirst(), getToken(), "GET", "/v1/locate/wide/" + index, ""))
+                    .at("/arcs/0/id")
+                    .asString());
+        }
+
+        HttpResponse<String> response =
+                sendRequest(listUrls().getFirst(), getToken(), "POST", "/v1/transaction", transaction);
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        String header = response.headers().firstValue(HttpHistory.HEADER).orElseThrow();
+        assertThat(header).hasSizeLessThanOrEqualTo(3000);
+        assertThat(parseBody(response).get("results")).hasSize(100);
+        String entries = header + "," + parseBody(response).get("history").asString();
+        assertThat(arcIds).allSatisfy(arcId -> assertThat(entries).contains("." + arcId + ".w="));
     }
 
     @Test

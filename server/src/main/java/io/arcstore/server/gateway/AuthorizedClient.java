@@ -29,10 +29,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The client of the gateway, limited to what one token permits. A method throws FORBIDDEN before it sends anything. */
-record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements ArcstoreClient {
+/**
+ * The client of the gateway, limited to what one token permits. A method throws FORBIDDEN before it sends anything.
+ *
+ * @param tokenCheck fails with UNAUTHENTICATED if {@code token} has since been revoked or has expired
+ */
+record AuthorizedClient(ArcstoreClient delegate, AccessToken token, Supplier<CompletableFuture<?>> tokenCheck)
+        implements ArcstoreClient {
     @Override
     public CompletableFuture<Page> readAsync(String coordinate, List<Subring> subrings) {
         token.requireRole(Role.READ);
@@ -98,7 +104,9 @@ record AuthorizedClient(ArcstoreClient delegate, AccessToken token) implements A
 
     @Override
     public CompletableFuture<FeedPage> readFeedAsync(ChangeRequest.ReadFeed request) {
-        return delegate.readFeedAsync(request.restrictTo(token));
+        // The read waits for changes, which can be written after the token has ended.
+        return delegate.readFeedAsync(request.restrictTo(token))
+                .thenCompose(page -> tokenCheck.get().thenApply(_ -> page));
     }
 
     @Override

@@ -59,7 +59,8 @@ final class BearerAuthenticator {
         }
         return (isRootToken ? client.resolveTokenAsync(text, 1) : resolveIssuedToken(text))
                 .exceptionally(BearerAuthenticator::throwWithoutAddresses)
-                .thenApply(token -> new AuthorizedClient(client, token.requireUnexpired(System::currentTimeMillis)));
+                .thenApply(token -> new AuthorizedClient(
+                        client, token.requireUnexpired(System::currentTimeMillis), () -> authenticate(authorization)));
     }
 
     /** Passes the name of the caller's token to {@code consumer}, or null if it is unknown. Only the gateway's own token needs a node for that. */

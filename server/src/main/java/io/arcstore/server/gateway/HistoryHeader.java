@@ -1,5 +1,7 @@
 package io.arcstore.server.gateway;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Extent;
@@ -15,6 +17,8 @@ import io.arcstore.protocol.wire.Codec;
 import io.arcstore.protocol.wire.MalformedMessageException;
 import io.arcstore.routing.CallScope;
 import io.arcstore.routing.SeenPositions;
+import io.arcstore.server.http.Reply;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -37,6 +41,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryHeader {
     static final String NAME = "Arcstore-History";
+
+    /** By default nginx accepts a response head of 4 KiB, aiohttp a field of 8 KiB, and Node.js a head of 16 KiB. */
+    static final int MAX_RESPONSE_LENGTH = 3000;
+
+    private static final String BODY_MEMBER = "history";
 
     private static final Codec<SignedHistory> HISTORY_CODEC = Codec.of(SignedHistory.class);
     private static final Codec<PositionEntry> POSITION_CODEC = Codec.of(PositionEntry.class);
@@ -163,6 +172,30 @@ final class HistoryHeader {
             }
         });
         return output.toString();
+    }
+
+    /**
+     * Returns {@code reply} with {@code entries}, a result of {@link #formatChanges}. Those that exceed the header become a member of its body
+     * if {@code isResultObject}. The other replies concern one arc, or return no document.
+     */
+    static Reply addEntries(Reply reply, String entries, boolean isResultObject) {
+        int headerEnd = entries.length() <= MAX_RESPONSE_LENGTH ? -1 : entries.lastIndexOf(',', MAX_RESPONSE_LENGTH);
+        if (headerEnd < 0) {
+            return entries.isEmpty() ? reply : reply.withHeader(NAME, entries);
+        }
+        Reply limited = reply.withHeader(NAME, entries.substring(0, headerEnd));
+        if (!isResultObject) {
+            return limited;
+        }
+        // An entry has no character that JSON escapes. This text replaces the opening brace.
+        byte[] member = ("{\"" + BODY_MEMBER + "\":\"" + entries.substring(headerEnd + 1) + "\",").getBytes(US_ASCII);
+        return new Reply(
+                limited.status(),
+                limited.contentType(),
+                limited.headers(),
+                limited.estimatedBytes() + member.length,
+                () -> Unpooled.wrappedBuffer(
+                        Unpooled.wrappedBuffer(member), reply.body().get().skipBytes(1)));
     }
 
     /** Returns the epoch of the client's valid history whose last recovery is {@code recoveryId}, or -1. */

@@ -70,8 +70,7 @@ public final class NodeDataApi implements AutoCloseable {
     public List<Endpoint<Caller>> createEndpoints() {
         List<Endpoint<Caller>> endpoints = new ArrayList<>();
         for (Endpoint<ArcstoreClient> endpoint : GatewayApplication.createDataEndpoints()) {
-            endpoints.add(
-                    endpoint.withHandler((caller, request) -> handleRequest(endpoint.handler(), caller, request)));
+            endpoints.add(endpoint.withHandler((caller, request) -> handleRequest(endpoint, caller, request)));
         }
         endpoints.add(Endpoint.of(HttpMethod.GET, "/v1/routes", (caller, _) -> getRoutes(caller)));
         endpoints.add(StaticEndpoints.createDescriptionEndpoint());
@@ -108,19 +107,28 @@ public final class NodeDataApi implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> handleRequest(
-            Endpoint.Handler<ArcstoreClient> handler, Caller caller, ApiRequest request) {
+            Endpoint<ArcstoreClient> endpoint, Caller caller, ApiRequest request) {
         HistoryHeader header = new HistoryHeader(request.findHeader(HistoryHeader.NAME));
         CallScope scope =
                 header.createScope(node.getHistory(), !isForwarded(request), seen -> reportHistory(caller, seen));
         ArcstoreClient view = Objects.requireNonNull(client).resultNow().createView(caller.getEventLoop(), scope);
-        return handler.handleRequest(
-                        new AuthorizedClient(view, caller.getAuthorizer().resolveToken()), request)
+        ClientAuthorizer authorizer = caller.getAuthorizer();
+        return endpoint.handler()
+                .handleRequest(
+                        new AuthorizedClient(
+                                view,
+                                authorizer.resolveToken(),
+                                () -> CompletableFuture.supplyAsync(authorizer::resolveToken, caller.getEventLoop())),
+                        request)
                 .handle((result, failure) -> {
                     Reply reply = !scope.getOwnerAddresses().isEmpty()
                             ? createMisdirectionReply(scope.getOwnerAddresses())
                             : failure == null ? result : Reply.ofFailure(failure);
-                    String changes = header.formatChanges(scope, node.getTopology());
-                    return changes.isEmpty() ? reply : reply.withHeader(HistoryHeader.NAME, changes);
+                    return HistoryHeader.addEntries(
+                            reply,
+                            header.formatChanges(scope, node.getTopology()),
+                            reply.status().equals(HttpResponseStatus.OK)
+                                    && !endpoint.method().equals(HttpMethod.GET));
                 });
     }
 

@@ -18,6 +18,7 @@ import io.arcstore.protocol.CommitRequest;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.CredentialRequest;
 import io.arcstore.protocol.DictionaryRequest;
+import io.arcstore.protocol.FeedPage;
 import io.arcstore.protocol.PartitionRequest;
 import io.arcstore.protocol.RecoveryRequest;
 import io.arcstore.protocol.RepairRequest;
@@ -178,6 +179,14 @@ public final class ClientAuthorizer {
 
     /** Returns {@code response} without what the token may not learn, and with the signature of its position. */
     public Response filterResponse(Response response) {
+        if (response instanceof FeedPage) {
+            // The read has waited for changes, which can be written after the token has ended.
+            try {
+                resolveToken();
+            } catch (ArcstoreException refusal) {
+                return Response.ErrorResponse.of(refusal.getCode(), String.valueOf(refusal.getMessage()));
+            }
+        }
         if (response instanceof Response.WriteResult result && result.position() != null) {
             String clusterId = Objects.requireNonNull(topologySupplier.get()).getClusterId();
             return result.withPosition(credentials.signPosition(clusterId, result.position()))

@@ -7,9 +7,16 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.History;
 import io.arcstore.protocol.SignedHistory;
 import io.arcstore.routing.CallScope;
+import io.arcstore.server.http.Reply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 class HistoryHeaderTest {
     private static final History.Recovery FORK = new History.Recovery(6, 77, 1, 1, false);
@@ -66,6 +73,26 @@ class HistoryHeaderTest {
             assertThatThrownBy(() -> new HistoryHeader(truncated))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST);
         }
+    }
+
+    @Test
+    void entriesBeyondTheHeaderContinueInTheResult() {
+        String entries = IntStream.range(0, 1000)
+                .mapToObj(arcId -> "0000-ffff.0." + arcId + "=value")
+                .collect(Collectors.joining(","));
+        Reply result = Reply.ofJson(writer -> writer.addLong("version", 7));
+
+        Reply reply = HistoryHeader.addEntries(result, entries, /* isResultObject= */ true);
+
+        String header = reply.headers().get(HistoryHeader.NAME);
+        ByteBuf content = reply.body().get();
+        JsonNode body = JsonMapper.shared().readTree(ByteBufUtil.getBytes(content));
+        assertThat(content.release()).isTrue();
+        assertThat(header).hasSizeLessThanOrEqualTo(HistoryHeader.MAX_RESPONSE_LENGTH);
+        assertThat(header + "," + body.get("history").asString()).isEqualTo(entries);
+        assertThat(body.get("version").asLong()).isEqualTo(7);
+        assertThat(HistoryHeader.addEntries(result, entries, /* isResultObject= */ false))
+                .isEqualTo(result.withHeader(HistoryHeader.NAME, header));
     }
 
     private static SignedHistory createHistory(long epoch, History.Recovery... recoveries) {
