@@ -244,6 +244,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [A small arc size ended every node](unbounded-arc-count.md)
 - [Nodes and gateways needed an executable temporary directory](unusable-temporary-directory.md)
 - [Outages of zones, and maintenance](zones-and-maintenance.md)
+- [A command whose reply was lost took effect twice](committed-command-ran-again.md)
 
 ### Bugs: restarts and old disks
 
