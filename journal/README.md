@@ -152,6 +152,8 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [An independent check of 0.4.0](independent-check-0.4.0.md)
 - [Seeded runs past an accepted loss](runs-past-a-loss.md)
 - [Running the tests in parallel](parallel-tests.md)
+- [A failed CI run did not name its cause](ci-failures.md)
+- [The CI starved its own tests](ci-scheduling.md)
 - [Running the code of the manual](running-the-manual.md)
 - [Bugs that the simulator found](simulator-bugs.md)
 - [Checking transactions across roots](checking-transactions.md)

@@ -10,9 +10,11 @@ and `follow_feed` iterates over `count` changes and yields them with the reporte
 import json
 import os
 import re
+import signal
 import subprocess
 import sys
 import threading
+import time
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -57,7 +59,7 @@ class Driver:
         assert self._process.stdout
         # The suite has its own conversion of exact numbers, so that it cannot share a defect with a client.
         line = json.dumps(command, default=lambda number: f"<{number}>")
-        watchdog = threading.Timer(COMMAND_TIMEOUT_SECONDS, self._process.kill)
+        watchdog = threading.Timer(COMMAND_TIMEOUT_SECONDS, self._kill_hung_process)
         watchdog.start()
         try:
             print(re.sub(r'"<([-+.\dE]+)>"', r"\1", line), file=self._process.stdin, flush=True)
@@ -69,6 +71,12 @@ class Driver:
         if "code" in reply:
             raise CallError(reply)
         return reply["result"]
+
+    def _kill_hung_process(self) -> None:
+        """Each driver prints its stacks to standard error on SIGQUIT."""
+        self._process.send_signal(signal.SIGQUIT)
+        time.sleep(5)
+        self._process.kill()
 
     def connect(self, **settings: object) -> None:
         self.send_command({"call": "connect", "settings": settings})
@@ -99,9 +107,10 @@ class Driver:
 
 def _get_arguments(name: str) -> list[str | Path]:
     if name == "typescript":
-        return ["node", REPOSITORY / "clients/typescript/build/test/driver.js"]
+        options = ["--report-on-signal", "--report-signal=SIGQUIT", "--report-filename=stderr"]
+        return ["node", *options, REPOSITORY / "clients/typescript/build/test/driver.js"]
     if name == "java":
         java = Path(os.environ["JAVA_HOME"], "bin/java")
         options = ["--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"]
-        return [java, *options, "-cp", REPOSITORY / "cli/target/lib/*", JAVA_DRIVER]
+        return [java, *options, "-XX:+DisplayVMOutputToStderr", "-cp", REPOSITORY / "cli/target/lib/*", JAVA_DRIVER]
     return [sys.executable, DIRECTORY / "python_driver.py", name.removeprefix("python-")]

@@ -1,7 +1,9 @@
 """The driver of the Python clients; see driver.py. Its argument is sync or async."""
 
 import asyncio
+import faulthandler
 import inspect
+import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -91,4 +93,5 @@ async def main() -> None:
 
 
 if __name__ == "__main__":
+    faulthandler.register(signal.SIGQUIT)
     asyncio.run(main())

@@ -15,10 +15,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.slf4j.LoggerFactory;
 
 /** A node with real sockets and files in this process, and a client of it. */
 public final class TestNode {
@@ -44,14 +46,32 @@ public final class TestNode {
         this.address = address;
         this.runner = runner;
         termination = new FutureTask<>(() -> {
-            runner.runNode();
-            return true;
+            try {
+                runner.runNode();
+                return true;
+            } catch (Throwable failure) {
+                LoggerFactory.getLogger(TestNode.class).error("The node at {} has failed", address, failure);
+                throw failure;
+            }
         });
         new Thread(termination).start();
         client = ArcstoreClient.open(ClientOptions.of(List.of(address), rootToken)
                 .withReadTimeout(TIMEOUT)
                 .withWriteTimeout(TIMEOUT));
-        waitUntil(() -> sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus);
+        waitUntil(this::hasStarted);
+    }
+
+    /** Throws if the node has ended without an answer. */
+    private boolean hasStarted() {
+        if (sendRequest(new Request.GetNodeStatus()) instanceof Response.NodeStatus) {
+            return true;
+        }
+        if (termination.isDone()) {
+            client.close();
+            Throwable cause = termination.state() == Future.State.FAILED ? termination.exceptionNow() : null;
+            throw new IllegalStateException("the node at " + address + " ended during its start: " + cause, cause);
+        }
+        return false;
     }
 
     static NodeRunner createRunner(Member member, Path dataDirectory, List<String> seeds, String rootToken) {

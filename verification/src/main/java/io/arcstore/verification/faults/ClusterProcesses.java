@@ -97,6 +97,8 @@ final class ClusterProcesses implements AutoCloseable {
 
     private CommandResult runLauncher(Path selectedLauncher, List<String> prefix, String... arguments) {
         List<String> command = new ArrayList<>(prefix);
+        // Linux can share the CPU equally among sessions, and this one runs the load.
+        command.add("setsid");
         command.addAll(List.of("env", JAVA_OPTIONS_VARIABLE + "=" + javaOptions, selectedLauncher.toString()));
         command.addAll(List.of(arguments));
         command.addAll(List.of("--directory", directory.toString()));

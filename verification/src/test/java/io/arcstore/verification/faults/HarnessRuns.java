@@ -59,9 +59,8 @@ final class HarnessRuns {
             problems.add("the harness exited with " + exitCode);
         }
         if (!problems.isEmpty()) {
-            // The summary of the CI has only the first lines of a failure, and the first 240 characters of each.
-            fail(String.join("\n", problems).replaceAll("(.{200})(?=.)", "$1\n") + "\n"
-                    + log.toString(StandardCharsets.UTF_8));
+            // The summary of the CI has only the start of the message.
+            fail(String.join("\n", problems) + "\n" + log.toString(StandardCharsets.UTF_8));
         }
     }
 }
