@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -196,6 +197,7 @@ public final class FaultHarness implements Callable<Integer> {
 
                     schedule.runRounds(duration);
                 }
+                new LocalityCheck(observer, workload, findings).requireVerdict(new SplittableRandom(seed));
                 processes.checkScrub();
                 Topology topology = observer.confirmTopology();
                 findings.addCount("epochs", topology.getEpoch());

@@ -29,6 +29,22 @@ record LocalityCheck(ClusterObserver observer, Workload workload, Findings findi
         });
     }
 
+    /** Repeats the check of the first active root until one has a result, if migrations have prevented all so far. */
+    void requireVerdict(RandomGenerator random) {
+        if (hasVerdict()) {
+            return;
+        }
+        RootHistory root = workload.getActiveRoots().getFirst();
+        workload.runWhileSuspended(() -> Waits.waitUntilEmpty("a check of locality", () -> {
+            checkRoot(root, new CallGenerator(root, random).createPageRead());
+            return hasVerdict() ? List.of() : List.of("a migration or an unreachable node");
+        }));
+    }
+
+    private boolean hasVerdict() {
+        return findings.getVerdict(Promise.LOCALITY) != Findings.Verdict.UNTESTED;
+    }
+
     private void checkRoot(RootHistory root, List<SubringQuery> queries) {
         readPages(root, queries); // Updates the route of the client, and outlasts the hedged attempts of earlier calls.
         Waits.sleep(Duration.ofMillis(100));
