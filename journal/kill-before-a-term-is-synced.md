@@ -20,11 +20,25 @@ We first guessed at a starved CPU, which also slows the copy between the kills. 
 | Option | Outcome |
 |---|---|
 | Sync each term before any message depends on it | Adds a sync to every failover; rejected before. |
-| Keep the unsynced terms in `/dev/shm`, beside the watermark | Would remove the limit. Not built: the required record also vouches for the creation of a split's child and for its parent's commit index, so it needs a new safety argument and a review. |
-| **Tests kill at a moment without an unsynced term** | `SyncedKill` pauses the nodes, reads their watermarks, and resumes them until both sequences are equal. The tests keep SIGKILL and every assertion. |
+| Tests kill at a moment without an unsynced term | Tried first. It made the tests pass and left the outage. |
+| One number for the node, by which a restart raises all its terms | Not built: it would depose the leader of every arc. |
+| **Keep the unsynced terms in `/dev/shm`, beside the watermark** | A restart whose log reaches all other required appends takes the terms from there. |
+
+## Why that is safe
+
+- The log must still reach every synced append, so an old disk is refused as before. The terms count only if it does.
+- The record of a term also vouched for the records before it. Of those, a vote depends only on the creation of the replica, which follows the commit index of its parent. Without
+  them, the parent would create the child again with the same incarnation id. So a term still requires the append with that creation.
+- Unsynced entries were never acknowledged. A replica neither votes nor leads in the term that it has loaded.
+- A power cut can still erase a restored term. Raft is told so (`restoreUnsyncedTerm`), so a vote after the gap of a recovery waits for the disk.
+- Release 0.3.1 reads only the sequence that includes the terms, so a rollback distrusts the disk in this window, as that release always does.
+
+The file grows from 56 bytes to 48 KiB. A kill still counts as a reboot before the first sync of a start, a split or a snapshot, and with unsynced terms in more than 2,048 replicas.
+
+**Tests.** `ProcessRestartTest.processKilledBeforeItsTermIsSyncedKeepsThatTermAndItsVote` replaces a test that demanded a new incarnation id in this window, and catches the planted bug `TRUST_UNSYNCED_TERM`.
+Its two neighbours cover an old disk and an unsynced child.
 
 ## The same window after SIGTERM
 
 A clean stop waited until its required records were durable, and then told the main thread, which closed the event loop later. A message in between could raise a term, so the next start counted as a reboot.
 The simulator kills a node in that callback, and could not show it. The loop now stops in the callback too. It was found by reading; `NodeRunnerTest.nodeHandlesNoInputBetweenItsFinalCheckpointAndItsExit` tests it.
-A stop whose checkpoint exceeds its 3 s can still end with an unsynced term.

@@ -21,6 +21,16 @@ Only the last one was built.
 
 A disk that is slower than its peers still loses its leaderships, by the [comparison with them](slow-nodes.md), and remains a voter.
 
+## On real processes
+
+Three nodes and a gateway, with eight writers that each put and get. Both builds ran at the same time on the same four cores, once, with the phases in this order.
+
+| Phase | Before | After |
+|---|---|---|
+| 700 ms on every sync, for 40 s | 32 of 39 puts and 7 gets failed; a peer became unreachable 228 times | 0 of 223 puts failed; median 1.4 s, maximum 3.5 s; never unreachable |
+| 2% of the syncs take 1.5 s, for 40 s | 1,784 puts, maximum 3.2 s; unreachable 104 times | 3,162 puts, maximum 1.5 s; never unreachable |
+| The syncs of one node hang, for 12 s | No failure; maximum 0.02 s | No failure; maximum 0.03 s |
+
 ## Cost
 
 A disk that hangs soon after an append of 1 s is reported after 4 s instead of 1 s. Its leaders commit through their followers meanwhile.

@@ -13,14 +13,14 @@ final class LogPersistence {
     /** Counts truncations, so that the completion of a write of overwritten entries is ignored. */
     private long generation;
 
-    /** The log is durable as it stands. */
+    /** The entries of the log are durable. */
     LogPersistence(RaftLog log, RaftHost host, Runnable onDurable) {
         this.log = log;
         this.host = host;
         this.onDurable = onDurable;
         this.submittedIndex = log.getLastIndex();
         this.durableIndex = submittedIndex;
-        this.durableTerm = log.getCurrentTerm();
+        this.durableTerm = log.getRecoveredDurableTerm();
     }
 
     long getSubmittedIndex() {

@@ -41,6 +41,7 @@ public final class RaftLog {
     private long lastIndex;
     private long commitIndex;
     private long currentTerm;
+    private long maxRecoveredDurableTerm = Long.MAX_VALUE;
 
     private LogPosition lostEnd = LogPosition.NONE;
     private boolean isOldCopy;
@@ -92,6 +93,7 @@ public final class RaftLog {
         successor.observeTerm(getCurrentTerm());
         successor.lostEnd = LogPosition.max(lostEnd, getEnd());
         successor.isOldCopy = isOldCopy;
+        successor.maxRecoveredDurableTerm = maxRecoveredDurableTerm;
         return successor;
     }
 
@@ -106,6 +108,19 @@ public final class RaftLog {
 
     public void observeTerm(long term) {
         currentTerm = Math.max(currentTerm, term);
+    }
+
+    /** Observes a term that has outlived its process, but that a power cut can still erase. */
+    public void restoreUnsyncedTerm(long term) {
+        if (term > getCurrentTerm()) {
+            maxRecoveredDurableTerm = getCurrentTerm();
+            observeTerm(term);
+        }
+    }
+
+    /** Returns the term that is durable when a replica starts on this log. */
+    long getRecoveredDurableTerm() {
+        return Math.min(getCurrentTerm(), maxRecoveredDurableTerm);
     }
 
     public long getTerm(long index) {

@@ -71,6 +71,24 @@ class ElectionTest {
     }
 
     @Test
+    void voteAfterARestoredRecoveryTermWaitsForTheDisk() {
+        ScriptedNode voter = group.getNode("c");
+        RaftLog log = voter.replica.getLog();
+        long term = log.getCurrentTerm() + RaftHost.RECOVERY_TERM_GAP;
+        log.restoreUnsyncedTerm(term);
+        voter.replica = new RaftNode(voter.replica.getSelf(), log, voter);
+        group.shouldHold = envelope -> true;
+
+        voter.replica.step("a", new VoteRequest(term + 1, 11, false, 100, term));
+
+        assertThat(group.heldMessages).isEmpty();
+        voter.completeWrites();
+        assertThat(group.heldMessages)
+                .extracting(envelope -> ((VoteReply) envelope.message()).isGranted())
+                .containsExactly(true);
+    }
+
+    @Test
     void survivorsElectALeaderWhenOneVoterRestartedAndAnotherIsDemoted() {
         group.isolate("c", PeerState.DEMOTABLE);
         group.propose("x");

@@ -27,6 +27,9 @@ public final class DurableReplica {
     private final RaftLog log;
     private final SharedLog sharedLog;
 
+    /** The append with the creation of this replica, or with the listing that follows its recovery. */
+    private final long creationSequence;
+
     /** An earlier process may have applied the entries up to this index. */
     final long recoveredCommitIndex;
 
@@ -56,6 +59,7 @@ public final class DurableReplica {
         this.log = log;
         this.state = state;
         this.sharedLog = sharedLog;
+        this.creationSequence = sharedLog.getOpenSequence();
         this.recoveredCommitIndex = log.getCommitIndex();
         this.purgedIndex = recoveredCommitIndex;
     }
@@ -93,7 +97,7 @@ public final class DurableReplica {
     public void recordHardState() {
         // A late input can raise the term of a destroyed replica, whose records must not follow those of its successor.
         if (state == ReplicaState.OPEN) {
-            sharedLog.appendRequired(getHardState());
+            sharedLog.appendTerm(getHardState(), creationSequence);
         }
     }
 

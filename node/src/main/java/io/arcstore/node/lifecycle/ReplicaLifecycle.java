@@ -88,6 +88,10 @@ public final class ReplicaLifecycle implements Checkpointer.Source {
                     verification == Verification.CURRENT && recovered.incarnationId() != ReplicaHistory.NO_INCARNATION
                             ? recovered.incarnationId()
                             : host.createIncarnationId();
+            recovered
+                    .log()
+                    .restoreUnsyncedTerm(
+                            log.findRecoveredTerm(recovered.descriptor().id()));
             DurableReplica replica =
                     new DurableReplica(recovered.descriptor(), incarnationId, recovered.log(), recovered.state(), log);
             if (isOnlyCopy && verification == Verification.TRUNCATED) {

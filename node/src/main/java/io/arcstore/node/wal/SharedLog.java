@@ -2,12 +2,14 @@ package io.arcstore.node.wal;
 
 import io.arcstore.node.wal.WalRecord.AppendEnded;
 import io.arcstore.node.wal.WalRecord.EntriesAppended;
+import io.arcstore.node.wal.WalRecord.HardStateChanged;
 import io.arcstore.protocol.DiskSpace;
 import io.arcstore.protocol.LogLineage;
 import io.arcstore.raft.Entry;
 import io.arcstore.raft.LogSlice;
 import io.arcstore.storage.api.LogStore;
 import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.RestartMemory.UnsyncedTerm;
 import io.arcstore.storage.api.RestartMemory.Watermark;
 import io.arcstore.storage.api.TemporaryFile;
 import io.netty.buffer.ByteBuf;
@@ -16,7 +18,9 @@ import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * whose log reaches that number has a current disk. Each process draws a nonce, so that a copy of the disk which has run
  * elsewhere cannot reach the number with other records. A process with a current disk continues the numbers, which lets
  * its peers notice a disk that went back together with its restart memory; see {@link LogLineage}.
+ *
+ * <p>A vote does not wait for the sync of its term. The restart memory holds such terms too, and they substitute for their appends.
  */
 public final class SharedLog {
     /** The tag of the command that an arc with idempotency keys logs periodically, also without a write. */
@@ -43,6 +49,8 @@ public final class SharedLog {
     private final Deque<Long> appendStartNanos = new ArrayDeque<>();
     private final List<String> damageDescriptions = new ArrayList<>();
     private final PeerLineages peerLineages = new PeerLineages();
+    private final Map<ReplicaId, UnsyncedTerm> unsyncedTerms = new LinkedHashMap<>();
+    private List<UnsyncedTerm> recoveredTerms = List.of();
     private List<ByteBuf> records = new ArrayList<>();
     private List<Runnable> callbacks = new ArrayList<>();
     private long replayedBytes;
@@ -54,6 +62,10 @@ public final class SharedLog {
     private long openSequence = 1;
     private long durableSequence;
     private long requiredSequence = openSequence;
+
+    /** The last append with one of {@link #unsyncedTerms}. */
+    private long termSequence;
+
     private long lineageId;
     private long startSequence;
     private long epoch;
@@ -150,6 +162,9 @@ public final class SharedLog {
         Verification verification = Verification.UNKNOWN;
         if (watermark != null) {
             verification = verifyReplay(watermark);
+            if (verification == Verification.CURRENT) {
+                recoveredTerms = watermark.terms();
+            }
             laterEpoch = Math.max(laterEpoch, watermark.epoch());
             if (verification == Verification.CURRENT && watermark.lineageId() != 0 && openSequence == 1) {
                 lineageId = watermark.lineageId();
@@ -161,6 +176,16 @@ public final class SharedLog {
         isBehindWatermark = verification.isBehindWatermark();
         writeWatermark();
         return verification;
+    }
+
+    /** Returns a term of {@code id} that the last process may not have synced, or 0. The first append of this one must store it. */
+    public long findRecoveredTerm(ReplicaId id) {
+        for (UnsyncedTerm term : recoveredTerms) {
+            if (term.arcId() == id.arcId() && term.generation() == id.generation()) {
+                return term.term();
+            }
+        }
+        return 0;
     }
 
     /** Returns the position of this process among those that have continued the same log. */
@@ -209,6 +234,28 @@ public final class SharedLog {
         requireSequence(openSequence);
     }
 
+    /**
+     * Appends a new term, on which messages may depend before it is durable. A process that restarts without the record gets the
+     * term from the restart memory. It must still find the append {@code creationSequence}, which has the incarnation id of the
+     * replica and follows the commit of its split: a parent would otherwise create that incarnation again, without its votes.
+     */
+    public void appendTerm(HardStateChanged record, long creationSequence) {
+        ReplicaId id = record.id();
+        if (unsyncedTerms.size() == RestartMemory.MAX_TERM_COUNT && !unsyncedTerms.containsKey(id)) {
+            appendRequired(record);
+            return;
+        }
+        append(record);
+        unsyncedTerms.put(id, new UnsyncedTerm(id.arcId(), id.generation(), record.term()));
+        termSequence = openSequence;
+        requireSequence(creationSequence);
+    }
+
+    /** Returns the number of the append that gets the next record. */
+    public long getOpenSequence() {
+        return openSequence;
+    }
+
     /** Appends a record with the guarantee of {@link LogStore#appendOnlyCopy}. */
     public void appendOnlyCopy(WalRecord record) {
         hasOnlyCopy = true;
@@ -216,7 +263,7 @@ public final class SharedLog {
     }
 
     public boolean areRequiredRecordsDurable() {
-        return durableSequence >= requiredSequence;
+        return durableSequence >= Math.max(requiredSequence, termSequence);
     }
 
     public void flush() {
@@ -236,6 +283,9 @@ public final class SharedLog {
             stallTimeout.recordAppend(durationNanos, nowNanos);
             syncedBytes = submittedBytes;
             durableSequence = sequence;
+            if (sequence >= termSequence) {
+                unsyncedTerms.clear();
+            }
             requireSequence(sequence);
             submittedCallbacks.forEach(Runnable::run);
         };
@@ -358,8 +408,14 @@ public final class SharedLog {
         if (isRestartMemoryAttached) {
             // Until the first append has stored that the log is old, the watermark must stay ahead of it.
             long claimedSequence = isBehindWatermark ? Math.max(1, durableSequence) : durableSequence;
-            restartMemory.writeWatermark(
-                    new Watermark(nonce, requiredSequence, claimedSequence, lineageId, Math.max(epoch, laterEpoch)));
+            restartMemory.writeWatermark(new Watermark(
+                    nonce,
+                    Math.max(requiredSequence, termSequence),
+                    claimedSequence,
+                    lineageId,
+                    Math.max(epoch, laterEpoch),
+                    requiredSequence,
+                    List.copyOf(unsyncedTerms.values())));
         }
     }
 
@@ -367,7 +423,7 @@ public final class SharedLog {
         if (lastReplayedAppend == null || lastReplayedAppend.nonce() != watermark.nonce()) {
             return watermark.durableSequence() > 0 ? Verification.REPLACED : Verification.UNKNOWN;
         }
-        if (lastReplayedAppend.sequence() >= watermark.sequence()) {
+        if (lastReplayedAppend.sequence() >= watermark.baseSequence()) {
             return Verification.CURRENT;
         }
         return lastReplayedAppend.sequence() < watermark.durableSequence()

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sun.security.auth.module.UnixSystem;
 import io.arcstore.storage.api.RestartMemory;
+import io.arcstore.storage.api.RestartMemory.UnsyncedTerm;
 import io.arcstore.storage.api.RestartMemory.Watermark;
 import io.arcstore.storage.space.DataDisk;
 import java.io.IOException;
@@ -19,6 +20,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +47,13 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
     /** Release 0.3.0 reads and writes only the bytes before this offset. */
     private static final int FINGERPRINT_OFFSET = 48;
 
-    private static final int FILE_BYTES = 56;
+    /** Release 0.3.1 reads and writes only the bytes before this offset. */
+    private static final int BASE_SEQUENCE_OFFSET = 56;
+
+    private static final int TERM_COUNT_OFFSET = 64;
+    private static final int TERMS_OFFSET = 72;
+    private static final int TERM_BYTES = 3 * Long.BYTES;
+    private static final int FILE_BYTES = TERMS_OFFSET + MAX_TERM_COUNT * TERM_BYTES;
     private static final int USER_ID = (int) new UnixSystem().getUid();
 
     private final Path directory;
@@ -97,13 +106,22 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
 
     @Override
     public void writeWatermark(Watermark watermark) {
-        // A kill between these stores must not leave the nonce with a sequence of 0.
+        int offset = TERMS_OFFSET;
+        for (UnsyncedTerm term : watermark.terms()) {
+            content.putLong(offset, term.arcId())
+                    .putLong(offset + Long.BYTES, term.generation())
+                    .putLong(offset + 2 * Long.BYTES, term.term());
+            offset += TERM_BYTES;
+        }
+        // A kill between these stores must not leave the nonce with a sequence of 0, count a term that is not written,
+        // or drop the terms before the base sequence covers them.
         content.putLong(SEQUENCE_OFFSET, watermark.sequence())
+                .putLong(BASE_SEQUENCE_OFFSET, watermark.baseSequence())
                 .putLong(DURABLE_SEQUENCE_OFFSET, watermark.durableSequence())
                 .putLong(LINEAGE_OFFSET, watermark.lineageId())
                 .putLong(EPOCH_OFFSET, watermark.epoch());
         VarHandle.storeStoreFence();
-        content.putLong(NONCE_OFFSET, watermark.nonce());
+        content.putLong(TERM_COUNT_OFFSET, watermark.terms().size()).putLong(NONCE_OFFSET, watermark.nonce());
     }
 
     /** Makes the next process distrust its disk. Any thread may call it. */
@@ -132,15 +150,27 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
             Files.delete(file);
             long fingerprint = bytes.getLong(FINGERPRINT_OFFSET);
             boolean isCopy = fingerprint != 0 && fingerprint != readFingerprint();
-            return isValid
-                    ? new Watermark(
-                            bytes.getLong(NONCE_OFFSET),
-                            isCopy ? Long.MAX_VALUE : bytes.getLong(SEQUENCE_OFFSET),
-                            bytes.getLong(DURABLE_SEQUENCE_OFFSET),
-                            bytes.getLong(LINEAGE_OFFSET),
-                            bytes.getLong(EPOCH_OFFSET))
-                    : null;
+            return isValid ? decodeWatermark(bytes, isCopy) : null;
         }
+    }
+
+    /** The position of {@code bytes} is the size of the file. */
+    private static Watermark decodeWatermark(ByteBuffer bytes, boolean isCopy) {
+        long sequence = isCopy ? Long.MAX_VALUE : bytes.getLong(SEQUENCE_OFFSET);
+        boolean hasTerms = !isCopy && !bytes.hasRemaining();
+        List<UnsyncedTerm> terms = new ArrayList<>();
+        bytes.position(TERMS_OFFSET);
+        while (hasTerms && terms.size() < bytes.getLong(TERM_COUNT_OFFSET) && bytes.hasRemaining()) {
+            terms.add(new UnsyncedTerm(bytes.getLong(), bytes.getLong(), bytes.getLong()));
+        }
+        return new Watermark(
+                bytes.getLong(NONCE_OFFSET),
+                sequence,
+                bytes.getLong(DURABLE_SEQUENCE_OFFSET),
+                bytes.getLong(LINEAGE_OFFSET),
+                bytes.getLong(EPOCH_OFFSET),
+                hasTerms ? bytes.getLong(BASE_SEQUENCE_OFFSET) : sequence,
+                terms);
     }
 
     private static boolean tryLock(FileChannel file) throws IOException {
@@ -167,9 +197,13 @@ public final class SharedMemoryFile implements RestartMemory, AutoCloseable {
         }
         channel = FileChannel.open(file, CREATE_NEW, READ, WRITE);
         channel.lock();
-        channel.write(ByteBuffer.allocate(FILE_BYTES)
+        ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES)
                 .putLong(0, FORMAT_VERSION)
-                .putLong(FINGERPRINT_OFFSET, readFingerprint()));
+                .putLong(FINGERPRINT_OFFSET, readFingerprint());
+        // A store into an unallocated page would kill the process if the file system were full.
+        while (bytes.hasRemaining()) {
+            channel.write(bytes);
+        }
         content = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
     }
 

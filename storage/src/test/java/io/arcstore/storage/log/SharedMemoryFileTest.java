@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.arcstore.storage.api.RestartMemory.UnsyncedTerm;
 import io.arcstore.storage.api.RestartMemory.Watermark;
 import io.arcstore.storage.documents.TmpfsMount;
 import io.arcstore.storage.space.DataDisk;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +26,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SharedMemoryFileTest {
-    private static final Watermark WATERMARK = new Watermark(7, 42, 41, 5, 3);
+    private static final Watermark WATERMARK =
+            new Watermark(7, 42, 41, 5, 3, 41, List.of(new UnsyncedTerm(1, 2, 9), new UnsyncedTerm(4, 6, 8)));
 
     @TempDir(factory = TmpfsDirectoryFactory.class)
     Path directory;
@@ -117,7 +120,7 @@ class SharedMemoryFileTest {
 
         runCommand(restoreCommand + " copy marker");
 
-        assertThat(runProcess(directory, marker).sequence()).isEqualTo(Long.MAX_VALUE);
+        assertThat(runProcess(directory, marker)).isEqualTo(new Watermark(7, Long.MAX_VALUE, 41, 5, 3));
     }
 
     /** As at the first start after an upgrade, no earlier marker frees an inode. */

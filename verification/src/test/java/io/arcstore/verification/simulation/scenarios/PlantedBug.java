@@ -195,6 +195,7 @@ enum PlantedBug implements Defect {
                 // A peer would otherwise refuse the process before the scenario can show the loss.
                 List.of(
                         replaceCalls("node.wal.SharedLog", "sequence", 0L),
+                        replaceCalls("node.wal.SharedLog", "baseSequence", 0L),
                         replaceCalls("node.topology.RollbackDetector", "refuseProcess", 0),
                         replaceCalls("node.topology.RollbackDetector", "provesOwnRollback", 0),
                         disableClientPositions());
@@ -206,7 +207,7 @@ enum PlantedBug implements Defect {
                         }),
                         disableClientPositions());
             case TRUST_UNSYNCED_TERM ->
-                List.of(redirectCalls("node.lifecycle.DurableReplica", "appendRequired", "append"));
+                List.of(replaceCalls("node.lifecycle.ReplicaLifecycle", "findRecoveredTerm", 0L));
             case IGNORE_LOST_ENTRIES -> List.of(replaceCalls("raft.Election", "mayHaveLostCommit", 0));
             case LOSE_SEALS_IN_SPLIT -> List.of(replaceCalls("node.replica.ReplicaRegistry", "loadSeals", 0));
             case RESOLVE_BEFORE_UNAPPLIED_WRITE ->
@@ -247,7 +248,7 @@ enum PlantedBug implements Defect {
             case REPEAT_VALIDATION_OF_EARLIER_TERM -> "the validated version";
             case FORGET_TERM_WITHOUT_ENTRIES -> "the term after the restart";
             case FORGET_TERM_OF_DISCARDED_LOG -> "the term of the successor log";
-            case TRUST_UNSYNCED_TERM -> "the incarnation id";
+            case TRUST_UNSYNCED_TERM -> "the term of the vote";
             case IGNORE_LOST_ENTRIES -> "expected: UNAVAILABLE";
             case FORGET_RECOVERY_TERM, FORGET_TERM_OF_EMPTY_REPLICA ->
                 "has lost the term|was committed with term|round|no result from arc 1|no progress";
@@ -448,7 +449,8 @@ enum PlantedBug implements Defect {
                         ProcessRestartTest::oldDiskFormsNoMajorityIfNoRunningPeerHasSeenItsLaterLog);
             case TRUST_UNSYNCED_TERM ->
                 runScript(
-                        new ProcessRestartTest(), ProcessRestartTest::processThatLostTheTermOfItsVoteIsANewIncarnation);
+                        new ProcessRestartTest(),
+                        ProcessRestartTest::processKilledBeforeItsTermIsSyncedKeepsThatTermAndItsVote);
             case IGNORE_LOST_ENTRIES ->
                 runScript(new LogLossTest(), test -> test.lossOnAMajorityStopsOnlyItsArcUntilItIsAccepted(false));
             case SKIP_SINGLE_PARTITION_PROBE ->

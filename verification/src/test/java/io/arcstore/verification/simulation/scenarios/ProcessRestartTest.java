@@ -5,7 +5,10 @@ import static io.arcstore.verification.simulation.environment.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.arcstore.model.ErrorCode;
+import io.arcstore.protocol.PeerMessage;
+import io.arcstore.raft.RaftNode;
 import io.arcstore.verification.simulation.environment.DiskImage;
+import io.arcstore.verification.simulation.environment.MessageHold;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,20 +60,49 @@ class ProcessRestartTest extends Scenario {
     }
 
     @Test
-    void processThatLostTheTermOfItsVoteIsANewIncarnation() {
-        client.put(PROFILE, OLD_VALUE).awaitValue();
-        checker.awaitConvergence();
+    void processKilledBeforeItsTermIsSyncedKeepsThatTermAndItsVote() {
         long incarnationId = getIncarnationId("n3", ARC_ID);
-        getDisk("n3").setLogHung(true);
-        getDisk("n3").dropAllUnsyncedWritesOnCrash();
-        cluster.getNode("n1").kill();
-        cluster.waitUntil(
-                "n2 is elected",
-                () -> inspector.findReplica("n2", ARC_ID).getRaft().isLeader());
+        client.put(PROFILE, OLD_VALUE).awaitValue();
+        long term = electWithUnsyncedVoteOfN3();
+
+        MessageHold consensus = holdMessagesTo("n3", PeerMessage.Consensus.class);
+        restartProcesses("n3");
+        long restartedTerm = inspector.findReplica("n3", ARC_ID).getRaft().getTerm();
+        consensus.release();
+
+        assertThat(restartedTerm).as("the term of the vote").isEqualTo(term);
+        assertThat(getIncarnationId("n3", ARC_ID)).isEqualTo(incarnationId);
+        assertThat(client.awaitJson(PROFILE)).isEqualTo(OLD_VALUE);
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+    }
+
+    @Test
+    void unsyncedTermDoesNotVouchForAnOldDisk() {
+        long incarnationId = getIncarnationId("n3", ARC_ID);
+        DiskImage oldDisk = cluster.getNode("n3").copyDisk();
+        client.put(PROFILE, NEW_VALUE).awaitValue();
+        electWithUnsyncedVoteOfN3();
+        cluster.getNode("n3").kill();
+        cluster.getNode("n3").restoreDisk(oldDisk);
 
         restartProcesses("n3");
 
-        assertThat(getIncarnationId("n3", ARC_ID)).as("the incarnation id").isNotEqualTo(incarnationId);
+        assertThat(getIncarnationId("n3", ARC_ID)).isNotEqualTo(incarnationId);
+    }
+
+    @Test
+    void childWhoseCreationWasNotSyncedIsANewIncarnation() {
+        long incarnationId = getIncarnationId("n3", ARC_ID);
+        getDisk("n3").setLogHung(true);
+        getDisk("n3").dropAllUnsyncedWritesOnCrash();
+        long childId = splitBefore(PROFILE);
+        cluster.waitUntil("n3 has the child", () -> inspector.findReplica("n3", childId) != null);
+        assertThat(getIncarnationId("n3", childId)).isEqualTo(incarnationId);
+
+        restartProcesses("n3");
+
+        cluster.waitUntil("n3 has the child again", () -> inspector.findReplica("n3", childId) != null);
+        assertThat(getIncarnationId("n3", childId)).isNotEqualTo(incarnationId);
     }
 
     @Test
@@ -84,6 +116,17 @@ class ProcessRestartTest extends Scenario {
         restartProcesses("n1", "n2");
 
         assertThat(client.awaitJson(PROFILE)).isEqualTo(NEW_VALUE);
+    }
+
+    /** Kills the leader n1, and returns the term of its successor. */
+    private long electWithUnsyncedVoteOfN3() {
+        checker.awaitConvergence();
+        getDisk("n3").setLogHung(true);
+        getDisk("n3").dropAllUnsyncedWritesOnCrash();
+        cluster.getNode("n1").kill();
+        RaftNode successor = inspector.findReplica("n2", ARC_ID).getRaft();
+        cluster.waitUntil("n2 is elected", successor::isLeader);
+        return successor.getTerm();
     }
 
     private void restartProcesses(String... nodeIds) {
