@@ -34,7 +34,12 @@ public record BackupWriter(
             String checksumLine) {}
 
     public Manifest writeBackup() throws IOException {
-        directory.createDirectory();
+        try (var _ = directory.lockEmptyDirectory()) {
+            return writeFiles();
+        }
+    }
+
+    private Manifest writeFiles() throws IOException {
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         Topology topology = client.fetchTopology();
         List<Interval> intervals = planIntervals(topology.getArcIndex().findOverlapping(Interval.ALL));
@@ -59,7 +64,7 @@ public record BackupWriter(
                 !hasChanged.get(),
                 parts.stream().anyMatch(Part::hasExpiryTimes),
                 topology.getCluster().getIndexCatalog().listDefinitions());
-        directory.commitBackup(manifest, parts.stream().map(Part::checksumLine).toList());
+        directory.commitBackup(manifest, parts.stream().map(Part::checksumLine).toList(), parallelism);
         return manifest;
     }
 
@@ -83,8 +88,8 @@ public record BackupWriter(
     private Part writePart(Interval interval, Path file) throws IOException {
         List<CapturedArc> arcs = client.captureInterval(interval, /* isRetained= */ true);
         PartCopy copy = new PartCopy(client, interval, arcs, progressListener);
-        long documentCount = copy.writeFile(file);
-        return new Part(interval, arcs, documentCount, copy.hasExpiryTimes(), BackupDirectory.syncFile(file));
+        String checksumLine = copy.writeFile(file);
+        return new Part(interval, arcs, copy.getDocumentCount(), copy.hasExpiryTimes(), checksumLine);
     }
 
     /** Every write raises the last version of its arc, and the partitions of a split inherit it. An intent is a write in progress. */

@@ -15,7 +15,6 @@ import io.arcstore.server.bulk.ThrottledWriter;
 import io.arcstore.server.restore.RangeRestorer;
 import io.arcstore.server.restore.RestoreMapping;
 import io.arcstore.server.restore.StateMerger;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -27,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Restores a backup directory through the process of the command, with one task for each part. */
@@ -71,22 +69,7 @@ public final class DirectoryRestoreSource implements RestoreSource {
 
     @Override
     public Description openSource(@Nullable Long resumedMicros) throws IOException {
-        for (int index = 0; index < manifest.partCount(); index++) {
-            Path file = directory.getPartFile(index);
-            try (DataInputStream input = PartFormat.openInput(file)) {
-                StoredDocument first = PartFormat.readDocument(input, manifest.rootDepths());
-                if (first != null) {
-                    addPart(
-                            partsByStart.isEmpty()
-                                    ? Position.MIN
-                                    : Position.fromHash(first.position().getRootHash()),
-                            file);
-                }
-            }
-        }
-        if (partsByStart.isEmpty()) {
-            addPart(Position.MIN, directory.getPartFile(0));
-        }
+        partsByStart.putAll(directory.indexParts(manifest));
         return new Description(
                 manifest.clusterId(), manifest.rootDepths(), 0, manifest.lastVersion(), manifest.indexes());
     }
@@ -133,16 +116,9 @@ public final class DirectoryRestoreSource implements RestoreSource {
                     mapping,
                     consumer);
         } else {
-            readPart(Objects.requireNonNull(partsByStart.get(start)), consumer::accept);
+            PartFormat.readPart(
+                    Objects.requireNonNull(partsByStart.get(start)), manifest.rootDepths(), consumer::accept);
         }
-    }
-
-    private void addPart(Position start, Path file) throws IOException {
-        if (partsByStart.ceilingKey(start) != null) {
-            throw new IOException(
-                    "the backup is malformed: the roots of " + file + " do not follow those of the previous part");
-        }
-        partsByStart.put(start, file);
     }
 
     private RestoreCounts runTask(RestoreTask task, ThrottledWriter writer, TaskListener listener) throws IOException {
@@ -168,23 +144,13 @@ public final class DirectoryRestoreSource implements RestoreSource {
             throws IOException {
         try (StateMerger sorter = new StateMerger(Path.of(System.getProperty("java.io.tmpdir")))) {
             for (Path file : files) {
-                readPart(file, document -> {
+                PartFormat.readPart(file, manifest.rootDepths(), document -> {
                     if (interval.contains(document.position()) && mapping.isSelected(document.position())) {
                         sorter.addChange(StateMerger.convertToPut(document));
                     }
                 });
             }
             sorter.mergeDocuments(consumer);
-        }
-    }
-
-    private void readPart(Path file, IOConsumer<StoredDocument> consumer) throws IOException {
-        try (DataInputStream input = PartFormat.openInput(file)) {
-            for (StoredDocument document = PartFormat.readDocument(input, manifest.rootDepths());
-                    document != null;
-                    document = PartFormat.readDocument(input, manifest.rootDepths())) {
-                consumer.accept(document);
-            }
         }
     }
 }

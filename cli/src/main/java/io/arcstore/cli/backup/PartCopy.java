@@ -14,6 +14,7 @@ import io.arcstore.protocol.ScanResult;
 import io.arcstore.routing.CapturedArc;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -44,9 +45,17 @@ final class PartCopy {
         this.progressListener = progressListener;
     }
 
-    /** Replaces the content of {@code file}, and returns its number of documents. */
-    long writeFile(Path file) throws IOException {
-        try (DataOutputStream output = PartFormat.openOutput(file)) {
+    /** Creates {@code file}, and returns its line of the checksum file. */
+    String writeFile(Path file) throws IOException {
+        return BackupDirectory.createFile(file, this::writeRecords);
+    }
+
+    long getDocumentCount() {
+        return documentCount;
+    }
+
+    private void writeRecords(OutputStream destination) throws IOException {
+        try (DataOutputStream output = PartFormat.openOutput(destination)) {
             while (!waitingArcs.isEmpty()) {
                 copyArc(waitingArcs.remove(), output);
             }
@@ -55,7 +64,6 @@ final class PartCopy {
             progressListener.accept(-documentCount);
             throw failure;
         }
-        return documentCount;
     }
 
     boolean hasExpiryTimes() {

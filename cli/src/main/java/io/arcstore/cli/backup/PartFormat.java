@@ -13,10 +13,12 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,8 +58,18 @@ public final class PartFormat {
         return new StoredDocument(PositionCodec.encode(coordinate, rootDepths), 0, json, expiresAt);
     }
 
-    static DataOutputStream openOutput(Path file) throws IOException {
-        GZIPOutputStream compressor = new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES) {
+    static void readPart(Path file, RootDepths rootDepths, IOConsumer<StoredDocument> consumer) throws IOException {
+        try (DataInputStream input = openInput(file)) {
+            for (StoredDocument document = readDocument(input, rootDepths);
+                    document != null;
+                    document = readDocument(input, rootDepths)) {
+                consumer.accept(document);
+            }
+        }
+    }
+
+    static DataOutputStream openOutput(OutputStream destination) throws IOException {
+        GZIPOutputStream compressor = new GZIPOutputStream(destination, BUFFER_BYTES) {
             {
                 def.setLevel(Deflater.BEST_SPEED);
             }
