@@ -1,10 +1,13 @@
 package io.arcstore.server.gateway;
 
 import io.arcstore.client.ArcstoreClient;
+import io.arcstore.model.AccessToken;
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.server.audit.AuditLog;
 import io.arcstore.server.http.Endpoint;
 import io.arcstore.server.http.HttpApplication;
 import io.arcstore.server.http.HttpAudit;
+import io.arcstore.server.http.Reply;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
@@ -32,6 +35,7 @@ final class GatewayApplication implements HttpApplication<ArcstoreClient> {
         this.metrics = metrics;
         this.auditLog = auditLog;
         this.endpoints = Stream.concat(createEndpoints(metrics).stream(), extraEndpoints.stream())
+                .map(GatewayApplication::hideOwnToken)
                 .toList();
         this.authenticator = authenticator;
     }
@@ -55,6 +59,30 @@ final class GatewayApplication implements HttpApplication<ArcstoreClient> {
                         ClusterEndpoints.createEndpoints())
                 .flatMap(List::stream)
                 .toList();
+    }
+
+    /** A node's refusal describes the token of its connection, which is that of the gateway. */
+    private static Endpoint<ArcstoreClient> hideOwnToken(Endpoint<ArcstoreClient> endpoint) {
+        return endpoint.withHandler((client, request) -> {
+            CompletableFuture<Reply> reply = endpoint.handler().handleRequest(client, request);
+            return client instanceof AuthorizedClient limited
+                    ? reply.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            removeOtherToken(Reply.unwrapFailure(failure), limited.token())))
+                    : reply;
+        });
+    }
+
+    private static Throwable removeOtherToken(Throwable failure, AccessToken bearer) {
+        String message = String.valueOf(failure.getMessage());
+        return failure instanceof ArcstoreException refusal
+                        && AuditLog.isAuthorizationRefusal(refusal.getCode())
+                        && message.contains("token '")
+                        && !message.contains("token '" + bearer.name() + "'")
+                ? new ArcstoreException(
+                        refusal.getCode(),
+                        "the gateway's own token does not permit this request, or has expired",
+                        refusal.getOperationIndex())
+                : failure;
     }
 
     void setAuthenticator(BearerAuthenticator newAuthenticator) {

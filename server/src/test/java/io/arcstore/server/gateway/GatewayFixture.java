@@ -72,6 +72,9 @@ final class GatewayFixture implements AutoCloseable {
     /** Every call of the client completes when, and fails as, this future does. */
     volatile CompletableFuture<?> completion = CompletableFuture.completedFuture(null);
 
+    /** If it is not null, reads of documents fail with it. */
+    volatile RuntimeException readFailure;
+
     volatile String documentText = DOCUMENT;
     volatile boolean hasDocument = true;
 
@@ -156,6 +159,9 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     private Object createResult(String methodName, Object[] arguments) {
+        if (readFailure != null && methodName.equals("readAsync")) {
+            throw readFailure;
+        }
         List<Member> members = IntStream.rangeClosed(1, 3)
                 .mapToObj(number -> new Member("n" + number, "node" + number + ":1", "z1", "m" + number, 1, false))
                 .toList();
