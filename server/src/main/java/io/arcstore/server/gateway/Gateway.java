@@ -6,6 +6,7 @@ import io.arcstore.client.IoThreads;
 import io.arcstore.server.audit.AuditLog;
 import io.arcstore.server.http.Endpoint;
 import io.arcstore.server.http.HttpService;
+import io.arcstore.server.http.TlsRecordGate;
 import io.arcstore.server.monitoring.ProcessMetrics;
 import io.arcstore.server.security.ServerTls;
 import io.netty.bootstrap.ServerBootstrap;
@@ -73,7 +74,6 @@ public final class Gateway implements AutoCloseable {
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(EpollServerSocketChannel.class)
-                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_ITERATION))
@@ -140,7 +140,10 @@ public final class Gateway implements AutoCloseable {
         @Override
         protected void initChannel(Channel channel) {
             if (tls != null) {
-                channel.pipeline().addLast(tls.getIdentity().acceptor().newHandler(channel.alloc()));
+                channel.pipeline()
+                        .addLast(
+                                new TlsRecordGate(),
+                                tls.getIdentity().acceptor().newHandler(channel.alloc()));
             }
             service.createHandlers(channel, application).forEach(channel.pipeline()::addLast);
         }

@@ -49,7 +49,7 @@ import org.slf4j.LoggerFactory;
  * is discarded, because most clients read the response only when they have sent everything.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
+final class HttpConnection<B> extends ChannelInboundHandlerAdapter implements TlsRecordGate.Receiver {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final int MAX_INLINE_BYTES = 64 << 10;
     private static final long MAX_DISCARDED_BYTES = 64L << 20;
@@ -64,6 +64,7 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private final LargeReplyBudget.Reservation replyReservation;
 
     private final BoundedRequestDecoder decoder = new BoundedRequestDecoder(this::onInputDecoded);
+    private final @Nullable TlsRecordGate recordGate;
     private final EvictingBudget.Account connectionAccount;
     private final EvictingBudget.Account socketBufferAccount;
 
@@ -117,6 +118,7 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
         this.application = application;
         this.service = service;
         this.channel = channel;
+        this.recordGate = channel.pipeline().get(TlsRecordGate.class);
         this.replyReservation = service.largeReplyBudget.createReservation();
         this.connectionAccount = service.connectionBudget.createAccount(this::abortConnection);
         this.socketBufferAccount = service.socketBufferBudget.createAccount(this::abortConnection);
@@ -129,6 +131,19 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         connectionAccount.setUsage(1);
+        if (recordGate != null) {
+            recordGate.setReceiver(this);
+        }
+    }
+
+    @Override
+    public boolean isSuspended() {
+        return isSuspended;
+    }
+
+    @Override
+    public void onHeldBytesChanged() {
+        updateSocketBufferUsage();
     }
 
     @Override
@@ -459,6 +474,9 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     private void resumeInput() {
         isSuspended = false;
         dispatchInput();
+        if (recordGate != null && !isDispatching) {
+            recordGate.resumeInput();
+        }
     }
 
     private void setRequestActive(boolean isActive) {
@@ -474,7 +492,8 @@ final class HttpConnection<B> extends ChannelInboundHandlerAdapter {
     }
 
     private void updateSocketBufferUsage() {
-        socketBufferAccount.setUsage(decoder.getHeldBytes() + unsentBytes);
+        socketBufferAccount.setUsage(
+                decoder.getHeldBytes() + (recordGate == null ? 0 : recordGate.getHeldBytes()) + unsentBytes);
     }
 
     /** Closes the socket below any TLS handler, which would keep the output for seconds. Any thread may call it. */

@@ -3,6 +3,7 @@ package io.arcstore.server.http;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.time.Duration;
@@ -49,8 +50,9 @@ public final class HttpService {
         this.largeReplyBudget = new LargeReplyBudget(maxBufferedBytes, stallTimeout);
     }
 
-    /** Returns the handlers that serve HTTP on {@code channel}, in the order in which they follow any TLS handler. */
+    /** Returns the handlers that serve HTTP on {@code channel}, in the order in which they follow any {@link TlsRecordGate} and TLS handler. */
     public <B> List<ChannelHandler> createHandlers(Channel channel, HttpApplication<B> application) {
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         HttpConnection<B> connection = new HttpConnection<>(this, application, channel);
         return List.of(createIdleHandler(), connection.getDecoder(), new HttpResponseEncoder(), connection);
     }

@@ -13,7 +13,6 @@ import io.arcstore.server.security.BearerHeader;
 import io.arcstore.server.security.ClientAuthorizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -108,7 +107,6 @@ final class HttpSession implements Session, HttpApplication<NodeDataApi.Caller>,
     }
 
     private void establishConnection() {
-        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         // With Netty's 16 reads of up to 64 KiB, every upload would add 1 MiB to each iteration that a page waits for.
         channel.config()
                 .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()

@@ -1,5 +1,6 @@
 package io.arcstore.server.net;
 
+import io.arcstore.server.http.TlsRecordGate;
 import io.arcstore.server.security.ServerTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
@@ -30,10 +31,13 @@ final class ProtocolDetector extends ByteToMessageDecoder {
         List<ChannelHandler> handlers = List.of();
         if (firstByte == TLS_HANDSHAKE && tls != null) {
             handlers = List.of(
+                    new TlsRecordGate(),
                     tls.getIdentity().acceptor().newHandler(context.alloc(), ServerTls.HANDSHAKE_EXECUTOR),
                     new ProtocolDetector(null, httpHandlers));
         } else if (firstByte >= 'A' && firstByte <= 'Z') {
             handlers = httpHandlers.get();
+        } else if (context.pipeline().get(TlsRecordGate.class) != null) {
+            context.pipeline().remove(TlsRecordGate.class);
         }
         handlers.reversed().forEach(handler -> context.pipeline().addAfter(context.name(), null, handler));
         context.pipeline().remove(this);

@@ -97,6 +97,27 @@ class HttpConnectionTest {
     }
 
     @Test
+    void responseThatFillsTheSocketIsCompleteAfterAHalfClose() throws Exception {
+        fixture.documentText = '"' + "x".repeat(4_000_000) + '"';
+        fixture.completion = new CompletableFuture<>();
+        try (Socket socket =
+                fixture.openSocket(formatHead("GET /v1/documents/a/b").repeat(4))) {
+            socket.setReceiveBufferSize(64 << 10);
+            socket.shutdownOutput();
+            awaitFirstCall();
+            // The only event loop has handled the end of the input when it has served a later connection.
+            assertThat(fixture.exchangeText("OPTIONS / HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
+            fixture.completion.complete(null);
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            // Each iteration of that loop writes a slice of the responses, until the socket is full.
+            for (int count = 0; count < 50; count++) {
+                fixture.exchangeText("OPTIONS / HTTP/1.0\r\n\r\n");
+            }
+            assertThat(socket.getInputStream().readAllBytes().length).isGreaterThan(4 * fixture.documentText.length());
+        }
+    }
+
+    @Test
     void truncatedBodyIsNotStoredEvenIfItsPrefixIsValidJson() throws Exception {
         assertThat(fixture.exchangeText(formatHead(PUT, "Content-Length: 5") + "123"))
                 .startsWith("HTTP/1.1 400")
@@ -223,6 +244,26 @@ class HttpConnectionTest {
 
             assertThat(finishUpload(socket)).startsWith("HTTP/1.1 401");
         }
+    }
+
+    @Test
+    void refusalOfTheOwnTokenOfTheGatewayDescribesItToNoOtherToken() throws Exception {
+        String token = TokenText.formatToken(1, "a".repeat(64));
+        String authorization = "Bearer " + token;
+        fixture.permissions = new AccessToken(
+                "tenant", TokenText.computeDigest(token), Role.READ, List.of(Coordinate.parse("a")), false);
+        AccessToken own = new AccessToken(
+                "partner", TokenText.computeDigest("own"), Role.READ, List.of(Coordinate.parse("secret")), false);
+        fixture.readFailure = own.createPrefixRefusal();
+
+        assertThat(fixture.sendRequest("GET", "/v1/documents/a/b", "", "Authorization", authorization)
+                        .body())
+                .contains("FORBIDDEN", "own token")
+                .doesNotContain("partner", "secret");
+        assertThat(fixture.sendRequest("GET", "/v1/documents/b/b", "", "Authorization", authorization)
+                        .body())
+                .contains("token 'tenant' is limited");
+        assertThat(fixture.sendRequest("GET", "/v1/documents/a/b", "").body()).contains("token 'partner' is limited");
     }
 
     @Test
