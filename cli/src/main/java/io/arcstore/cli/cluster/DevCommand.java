@@ -1,5 +1,6 @@
 package io.arcstore.cli.cluster;
 
+import io.arcstore.cli.console.BufferedErrorStream;
 import io.arcstore.cli.console.OutputOptions;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -56,14 +57,16 @@ public final class DevCommand implements Callable<Integer> {
         if (port != null && (port < 0 || port > MAX_PORT)) {
             throw new ParameterException(command.commandLine(), "--port is " + port + "; expected 0 to " + MAX_PORT);
         }
+        Runnable logFlusher = BufferedErrorStream.install();
         CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             stopRequest.complete(true);
+            int finalExitCode = exitCode.completeOnTimeout(ExitCode.SOFTWARE, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .join();
+            logFlusher.run();
             // Without halt, the exit code after a signal is 128 plus its number.
-            Runtime.getRuntime()
-                    .halt(exitCode.completeOnTimeout(ExitCode.SOFTWARE, STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                            .join());
+            Runtime.getRuntime().halt(finalExitCode);
         }));
         if (stopsAtEndOfInput) {
             Thread.ofPlatform().daemon().start(() -> awaitEndOfInput(stopRequest));

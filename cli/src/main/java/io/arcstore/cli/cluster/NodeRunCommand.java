@@ -1,5 +1,6 @@
 package io.arcstore.cli.cluster;
 
+import io.arcstore.cli.console.BufferedErrorStream;
 import io.arcstore.cli.security.NodeCredentialFiles;
 import io.arcstore.client.Addresses;
 import io.arcstore.client.options.TokenOptions;
@@ -121,6 +122,7 @@ public final class NodeRunCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         NodeConfiguration configuration = createConfiguration();
+        Runnable logFlusher = BufferedErrorStream.install();
         NodeRunner runner = new NodeRunner(configuration);
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -129,6 +131,7 @@ public final class NodeRunCommand implements Callable<Integer> {
             int finalExitCode = exitCode.orTimeout(STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .exceptionally(_ -> runner.isStarting() ? ExitCode.OK : ExitCode.SOFTWARE)
                     .join();
+            logFlusher.run();
             // Without halt, the exit code after a signal is 128 plus its number.
             Runtime.getRuntime().halt(finalExitCode);
         }));

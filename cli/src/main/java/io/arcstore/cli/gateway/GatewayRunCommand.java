@@ -1,5 +1,6 @@
 package io.arcstore.cli.gateway;
 
+import io.arcstore.cli.console.BufferedErrorStream;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.options.ClusterOptions;
 import io.arcstore.server.gateway.Gateway;
@@ -75,7 +76,12 @@ final class GatewayRunCommand implements Callable<Integer> {
         }
         try (ReloadingClient client = new ReloadingClient(cluster, Gateway.createEventLoops(threadCount))) {
             Gateway gateway = client.startGateway(options);
-            Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "arcstore-gateway-shutdown"));
+            Runnable logFlusher = BufferedErrorStream.install();
+            Runnable shutdown = () -> {
+                gateway.close();
+                logFlusher.run();
+            };
+            Runtime.getRuntime().addShutdownHook(new Thread(shutdown, "arcstore-gateway-shutdown"));
             LOG.info("The gateway listens on {}", gateway.getUrl());
             if (tls != null) {
                 CredentialReloader.startPolling(tls::reloadFiles);
