@@ -138,7 +138,7 @@ public final class CertificateAuthority {
     /** Returns the root tokens that the nodes accept. The first is the one in {@code root.token}. */
     public List<String> readRootTokens() throws IOException {
         return Stream.concat(
-                        TokenOptions.readTokens(directory.resolve(TOKEN_FILE)).stream(),
+                        TokenOptions.readRootTokens(directory.resolve(TOKEN_FILE), List.of()).stream(),
                         new Rotation(directory).readTokens().stream())
                 .distinct()
                 .toList();

@@ -34,7 +34,7 @@ public final class NodeCredentialFiles {
                 .orElse(null);
         List<String> environmentTokens =
                 TokenOptions.findEnvironmentToken().stream().toList();
-        List<String> tokens = tokenFile == null ? environmentTokens : TokenOptions.readTokens(tokenFile);
+        List<String> tokens = tokenFile == null ? environmentTokens : TokenOptions.readRootTokens(tokenFile, List.of());
         if (!tokens.containsAll(environmentTokens)) {
             LOGGER.warn(
                     "The root token is the one in {}; {} has another, which is ignored",
@@ -47,7 +47,7 @@ public final class NodeCredentialFiles {
         }
         if (tokenFile != null && Files.isRegularFile(tokenFile)) {
             CredentialReloader.startPolling(() -> credentials.replaceRootTokens(
-                    validateTokens(TokenOptions.readTokens(tokenFile, credentials.getRootTokens()))));
+                    validateTokens(TokenOptions.readRootTokens(tokenFile, credentials.getRootTokens()))));
         }
         return credentials;
     }

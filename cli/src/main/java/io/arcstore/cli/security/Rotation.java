@@ -120,7 +120,7 @@ public final class Rotation {
 
     /** Returns the old and the new root token while both are accepted, and otherwise none. */
     List<String> readTokens() throws IOException {
-        return Files.exists(tokensFile) ? TokenOptions.readTokens(tokensFile) : List.of();
+        return Files.exists(tokensFile) ? TokenOptions.readRootTokens(tokensFile, List.of()) : List.of();
     }
 
     private void writeAuthority(Step step) throws IOException {

@@ -14,6 +14,9 @@ import picocli.CommandLine.Option;
 public final class TokenOptions {
     public static final String ENVIRONMENT_VARIABLE = "ARCSTORE_TOKEN";
 
+    /** Has the form of a generated root token. */
+    private static final String SAMPLE_ROOT_TOKEN = "0".repeat(64);
+
     @Option(
             names = "--token-file",
             paramLabel = "FILE",
@@ -25,8 +28,15 @@ public final class TokenOptions {
         return readTokens(file, List.of());
     }
 
-    /** Like {@link #readTokens(Path)}, and also refuses a file that ends within one of {@code previousTokens}. */
-    public static List<String> readTokens(Path file, List<String> previousTokens) throws IOException {
+    /** Like {@link #readTokens(Path)}, and also refuses a file that ends within a generated root token or one of {@code previousTokens}. */
+    public static List<String> readRootTokens(Path file, List<String> previousTokens) throws IOException {
+        return readTokens(
+                file,
+                Stream.concat(previousTokens.stream(), Stream.of(SAMPLE_ROOT_TOKEN))
+                        .toList());
+    }
+
+    static List<String> readTokens(Path file, List<String> previousTokens) throws IOException {
         String content = Files.readString(file);
         List<String> tokens = content.lines()
                 .map(String::strip)
