@@ -27,6 +27,7 @@ import tools.jackson.core.exc.JacksonIOException;
 /** The subdirectory {@code saved} of a data directory. Only an operator deletes its complete permanent files. */
 public final class SavedDirectory implements SavedFiles {
     private static final String SUFFIX = ".jsonl";
+    private static final int SCAN_BYTES = 8 << 10;
 
     private final Path directory;
     private final Path pendingDirectory;
@@ -60,10 +61,15 @@ public final class SavedDirectory implements SavedFiles {
         }
         DurableFiles.createDirectories(parent);
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-        try (FileChannel channel =
-                FileChannel.open(parent.resolve(fileName), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-            long initialSize = channel.size();
+        try (FileChannel channel = FileChannel.open(
+                parent.resolve(fileName),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE)) {
+            long initialSize = findLastLineEnd(channel);
             try {
+                // A crash can have left a partial line, whose append never returned.
+                channel.truncate(initialSize).position(initialSize);
                 OutputStream stream = new BufferedOutputStream(Channels.newOutputStream(channel));
                 for (Line line : lines) {
                     writeLine(stream, line);
@@ -77,6 +83,20 @@ public final class SavedDirectory implements SavedFiles {
             }
         }
         DurableFiles.syncPath(parent);
+    }
+
+    /** Returns the offset after the last line break of {@code channel}, or 0. */
+    private static long findLastLineEnd(FileChannel channel) throws IOException {
+        for (long endOffset = channel.size(); endOffset > 0; endOffset -= SCAN_BYTES) {
+            long startOffset = Math.max(0, endOffset - SCAN_BYTES);
+            byte[] block =
+                    Channels.newInputStream(channel.position(startOffset)).readNBytes((int) (endOffset - startOffset));
+            int index = new String(block, StandardCharsets.ISO_8859_1).lastIndexOf('\n');
+            if (index >= 0) {
+                return startOffset + index + 1;
+            }
+        }
+        return 0;
     }
 
     @Override

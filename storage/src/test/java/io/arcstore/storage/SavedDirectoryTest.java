@@ -42,6 +42,22 @@ class SavedDirectoryTest {
                 """);
     }
 
+    @Test
+    void partialLineOfACrashIsRemovedBeforeTheNextAppend() throws IOException {
+        new SavedDirectory(directory).appendLines("lines", false, LINES);
+        Path file = directory.resolve("saved/lines.jsonl");
+        String line = Files.readString(file);
+        for (String completeLines : List.of("", line)) {
+            for (String partialLine : List.of("{", "{\"coordinate\":\"" + "x".repeat(20_000))) {
+                Files.writeString(file, completeLines + partialLine);
+
+                new SavedDirectory(directory).appendLines("lines", false, LINES);
+
+                assertThat(Files.readString(file)).isEqualTo(completeLines + line);
+            }
+        }
+    }
+
     /** The buffer fills while the JSON generator writes a coordinate. */
     @Test
     void fullDiskIsAnIoExceptionForSmallDocumentsToo() throws IOException {
