@@ -74,14 +74,16 @@ public final class DurableFiles {
     /** Replaces {@code file} atomically. */
     public static void replaceFile(Path file, ContentWriter contentWriter) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
-        try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile), BUFFER_BYTES)) {
-            contentWriter.writeContent(output);
+        try {
+            try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile), BUFFER_BYTES)) {
+                contentWriter.writeContent(output);
+            }
+            syncPath(temporaryFile);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException exception) {
             Files.deleteIfExists(temporaryFile);
             throw exception;
         }
-        syncPath(temporaryFile);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(getParent(file));
     }
 

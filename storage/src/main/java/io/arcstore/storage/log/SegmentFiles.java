@@ -103,6 +103,12 @@ public final class SegmentFiles {
                 Files.delete(getFile(sequence));
             }
         }
+        // The incomplete copy of a segment would keep the text of its documents beyond the erasure deadline.
+        for (Path copy : DurableFiles.listFiles(directory, "*.segment" + DurableFiles.TEMPORARY_SUFFIX)) {
+            if (Files.isRegularFile(copy)) {
+                Files.delete(copy);
+            }
+        }
         SegmentTail.finishRewrite(getFile(lastSequence), disk);
     }
 

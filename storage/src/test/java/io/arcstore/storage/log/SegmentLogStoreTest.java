@@ -82,6 +82,16 @@ class SegmentLogStoreTest extends LogStoreContract {
     }
 
     @Test
+    void incompleteCopyOfASegmentIsDeletedAtTheStart() throws IOException {
+        List<String> records = writeOneGroupPerRecord(2);
+        Path segment = listSegments().getFirst();
+        Path copy = Files.copy(segment, segment.resolveSibling("0000000000000000.segment.tmp"));
+
+        assertThat(restartAndReplay()).isEqualTo(records);
+        assertThat(copy).doesNotExist();
+    }
+
+    @Test
     void largestRecordSurvivesAndALargerOneIsRefused() {
         restartAndReplay();
         String record = "x".repeat(SegmentFormat.MAX_RECORD_BYTES);
