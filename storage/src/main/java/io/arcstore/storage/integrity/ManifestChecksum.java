@@ -24,12 +24,22 @@ final class ManifestChecksum {
         DurableFiles.writeLines(manifest.resolveSibling(FILE_NAME), describePrefix(manifest, syncedBytes));
     }
 
-    /** Throws {@link CorruptDataException} if {@code manifest} contradicts an intact record of it. */
-    static void verifyManifest(Path manifest) throws IOException {
+    /**
+     * Throws {@link CorruptDataException} if the manifest of {@code copy} contradicts an intact record of it, or if it has tables to lose and
+     * neither that record nor the copy is intact.
+     */
+    static void verifyManifest(FileCopy copy) throws IOException {
+        Path manifest = copy.original();
         List<String> lines;
         try {
             lines = DurableFiles.readLines(manifest.resolveSibling(FILE_NAME));
         } catch (CorruptDataException | NoSuchFileException _) {
+            if (!copy.isCopyIntact()
+                    && !DurableFiles.listFiles(manifest.resolveSibling("."), "*.sst")
+                            .isEmpty()) {
+                throw new CorruptDataException("the manifest " + manifest + " may be truncated: its copy and "
+                        + FILE_NAME + " are both damaged or missing");
+            }
             return;
         }
         if (lines.getFirst().equals(FORMAT)

@@ -59,7 +59,7 @@ public final class RocksManifest {
                 var _ = copies.restoreFile(manifest);
             }
             if (Files.exists(manifest)) {
-                ManifestChecksum.verifyManifest(manifest);
+                ManifestChecksum.verifyManifest(copies.getCopy(manifest));
                 return true;
             }
         }
@@ -69,7 +69,7 @@ public final class RocksManifest {
             return false;
         }
         var _ = copies.restoreManifest(manifests.getFirst());
-        ManifestChecksum.verifyManifest(manifests.getFirst());
+        ManifestChecksum.verifyManifest(copies.getCopy(manifests.getFirst()));
         writePointer(manifests.getFirst());
         LOGGER.warn("Damaged file: {} was rewritten. Check the disk.", directory.resolve(POINTER_FILE));
         return true;
@@ -92,7 +92,7 @@ public final class RocksManifest {
         try (FileChannel channel = FileChannel.open(manifest, StandardOpenOption.WRITE)) {
             channel.truncate(copiedBytes).force(true);
         }
-        ManifestChecksum.verifyManifest(manifest);
+        ManifestChecksum.verifyManifest(copies.getCopy(manifest));
         LOGGER.warn(
                 "Damaged file: {} was truncated to the {} bytes of its copy. Check the disk.", manifest, copiedBytes);
         return true;

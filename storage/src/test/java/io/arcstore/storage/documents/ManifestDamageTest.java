@@ -75,6 +75,24 @@ class ManifestDamageTest {
         assertThat(tables).isNotEmpty().allMatch(Files::exists);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void truncationOfBothManifestsAndLossOfTheChecksumDeletesNoTable(boolean isChecksumDeleted) throws IOException {
+        int intactBytes = (int) Files.size(manifest);
+        flushChild(1);
+        Path imageManifest = createCrashImage();
+        Files.write(imageManifest, Arrays.copyOf(Files.readAllBytes(imageManifest), intactBytes + 10));
+        Files.write(getCopyPath(imageManifest), Arrays.copyOf(Files.readAllBytes(getCopyPath(imageManifest)), 100));
+        Path checksumFile = Files.writeString(crashImage.resolve("manifest-checksum"), "arcstore-");
+        if (isChecksumDeleted) {
+            Files.delete(checksumFile);
+        }
+        List<Path> tables = TestFiles.listFiles(crashImage, ".sst");
+
+        assertThatThrownBy(() -> new ModelledStore(crashImage).close()).isInstanceOf(CorruptDataException.class);
+        assertThat(tables).isNotEmpty().allMatch(Files::exists);
+    }
+
     @Test
     void damagedLastRecordThatHasNoCopyYetCountsAsAnUnfinishedFlush() throws IOException {
         byte[] earlierCopy = Files.readAllBytes(getCopyPath(manifest));
