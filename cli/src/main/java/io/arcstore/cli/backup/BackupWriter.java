@@ -2,6 +2,7 @@ package io.arcstore.cli.backup;
 
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.Arc;
+import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Topology;
@@ -43,11 +44,12 @@ public record BackupWriter(
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         Topology topology = client.fetchTopology();
         List<Interval> intervals = planIntervals(topology.getArcIndex().findOverlapping(Interval.ALL));
+        PartCapturer capturer = new PartCapturer(client);
         List<Part> parts = PartTasks.runWithRetries(
                 client,
                 intervals.size(),
                 parallelism,
-                index -> writePart(intervals.get(index), directory.getPartFile(index)));
+                index -> writePart(capturer, intervals.get(index), directory.getPartFile(index)));
         AtomicBoolean hasChanged = new AtomicBoolean();
         PartTasks.runWithRetries(
                 client,
@@ -85,11 +87,16 @@ public record BackupWriter(
                 .toList();
     }
 
-    private Part writePart(Interval interval, Path file) throws IOException {
-        List<CapturedArc> arcs = client.captureInterval(interval, /* isRetained= */ true);
+    private Part writePart(PartCapturer capturer, Interval interval, Path file) throws IOException {
+        List<CapturedArc> arcs = capturer.capturePart(interval);
         PartCopy copy = new PartCopy(client, interval, arcs, progressListener);
-        String checksumLine = copy.writeFile(file);
-        return new Part(interval, arcs, copy.getDocumentCount(), copy.hasExpiryTimes(), checksumLine);
+        try {
+            String checksumLine = copy.writeFile(file);
+            return new Part(interval, arcs, copy.getDocumentCount(), copy.hasExpiryTimes(), checksumLine);
+        } catch (ArcstoreException failure) {
+            arcs.stream().map(CapturedArc::nodeId).distinct().forEach(capturer::recordFailure);
+            throw failure;
+        }
     }
 
     /** Every write raises the last version of its arc, and the partitions of a split inherit it. An intent is a write in progress. */
