@@ -5,6 +5,7 @@ import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
 import io.arcstore.client.ClusterStatus;
+import io.arcstore.client.ConnectionPreloader;
 import io.arcstore.client.options.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ abstract class AdminCommand implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException, InterruptedException {
         clientOptions = cluster.toCommandOptions();
+        ConnectionPreloader.preloadCode();
         try (ArcstoreClient client = ArcstoreClient.connect(clientOptions)) {
             return runCommand(client);
         }

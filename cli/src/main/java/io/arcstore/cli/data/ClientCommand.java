@@ -3,6 +3,7 @@ package io.arcstore.cli.data;
 import io.arcstore.cli.console.OutputOptions;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.client.ClientOptions;
+import io.arcstore.client.ConnectionPreloader;
 import io.arcstore.client.options.ClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ abstract class ClientCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         validateArguments();
+        ConnectionPreloader.preloadCode();
         try (ArcstoreClient client = openClient(cluster.toCommandOptions())) {
             return runCommand(client);
         }

@@ -93,7 +93,7 @@ public final class ClusterOptions {
                 : Optional.empty();
     }
 
-    /** Returns the options of a command, whose first call also loads the client's code. On a busy machine that takes seconds. */
+    /** Returns the options of a command, whose first call still loads a part of the client's code. On a busy machine that is slow. */
     public ClientOptions toCommandOptions() throws IOException {
         return toClientOptions().withReadTimeout(Duration.ofSeconds(10));
     }
