@@ -137,15 +137,29 @@ final class FaultInjector {
         DiskFaults.clearDirectory(processes.getDataDirectory(nodeId));
     }
 
-    /** Restores a copy from an earlier round, or one that is two seconds old. */
-    private void restoreOldDisk(String nodeId) {
-        Path dataDirectory = processes.getDataDirectory(nodeId);
-        if (random.nextBoolean() || !DiskFaults.hasCopy(dataDirectory)) {
+    /** Copies the disk of each node that has no copy, while it runs. A copy of a dead node would equal its current disk. */
+    void saveMissingDiskCopies() {
+        saveDiskCopies(nodeIds.stream()
+                .filter(nodeId -> !DiskFaults.hasCopy(processes.getDataDirectory(nodeId)))
+                .toList());
+    }
+
+    /** Returns when the copies are at least two seconds old. */
+    private void saveDiskCopies(List<String> targetIds) {
+        for (String nodeId : targetIds) {
             processes.sendSignal(nodeId, "STOP");
             Waits.sleep(Duration.ofMillis(100)); // A thread stops only after its current system call.
-            DiskFaults.saveCopy(dataDirectory);
+            DiskFaults.saveCopy(processes.getDataDirectory(nodeId));
             processes.sendSignal(nodeId, "CONT");
-            Waits.sleep(Duration.ofSeconds(2));
+        }
+        Waits.sleep(Duration.ofSeconds(2));
+    }
+
+    /** Restores an earlier copy, or one that is two seconds old. */
+    private void restoreOldDisk(String nodeId) {
+        Path dataDirectory = processes.getDataDirectory(nodeId);
+        if ((random.nextBoolean() && processes.isNodeRunning(nodeId)) || !DiskFaults.hasCopy(dataDirectory)) {
+            saveDiskCopies(List.of(nodeId));
         }
         processes.killNodes(List.of(nodeId));
         DiskFaults.restoreCopy(dataDirectory);

@@ -83,6 +83,9 @@ final class FaultSchedule {
                 removeFaults(false);
             }
             case DISK -> {
+                if (fault == Fault.OLD_DISK) {
+                    injector.saveMissingDiskCopies();
+                }
                 // The transient faults come first, so that the damaged disk can be one of only two current copies.
                 injectTransientFaults(1);
                 injector.injectFault(fault);
