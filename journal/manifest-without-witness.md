@@ -8,6 +8,8 @@
 
 **Cost.** That also happens if the manifest itself is whole, and both other files are damaged.
 
-**Remains.** A copy that is truncated exactly at a multiple of its 4,112-byte records looks intact.
+**Failed attempt.** The same rule for a store without either file quarantined the data of release 0.1.0, as `ReleasedDataIT` showed.
+
+**Remains.** So a truncated manifest goes unnoticed if both other files are deleted. A copy that is truncated exactly at a multiple of its 4,112-byte records also looks intact.
 
 **Test.** `ManifestDamageTest.truncationOfBothManifestsAndLossOfTheChecksumDeletesNoTable`.

@@ -34,7 +34,9 @@ final class ManifestChecksum {
         try {
             lines = DurableFiles.readLines(manifest.resolveSibling(FILE_NAME));
         } catch (CorruptDataException | NoSuchFileException _) {
-            if (!copy.isCopyIntact()
+            // A store of release 0.1.0 has neither file.
+            if ((copy.exists() || Files.exists(manifest.resolveSibling(FILE_NAME)))
+                    && !copy.isCopyIntact()
                     && !DurableFiles.listFiles(manifest.resolveSibling("."), "*.sst")
                             .isEmpty()) {
                 throw new CorruptDataException("the manifest " + manifest + " may be truncated: its copy and "
