@@ -186,6 +186,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [A clock that was ahead evicted the results of retries](result-eviction-clock.md)
 - [A leader with a slow link was not replaced](slow-link-keeps-leader.md)
 - [A repeated checkout got DRAINING after its item had sold out](repetition-after-sold-out.md)
+- [The attempts of one large transaction refused each other](attempts-refuse-each-other.md)
 
 ### Bugs: split roots
 

@@ -46,6 +46,9 @@ final class Decider extends DecidingPart implements VoteCollector.Listener {
     /** Above the timeout of the call that gets a vote. */
     private static final long MAX_SCHEDULED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A large request restarts here for longer, 4 s at the maximum size, because its client's retry is uploaded and validated again. */
+    private static final long RESTART_NANOS_PER_BYTE = 250;
+
     /** A predecessor can itself wait for this attempt in another arc. */
     private static final long MAX_PREDECESSOR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -403,7 +406,8 @@ final class Decider extends DecidingPart implements VoteCollector.Listener {
         }
         if (remainingNanos <= 0
                 ? waitedNanos >= getMinVoteTimeoutNanos()
-                : waitedNanos >= WriteServices.WAIT_NANOS && remainingNanos > WriteServices.WAIT_NANOS) {
+                : waitedNanos >= WriteServices.WAIT_NANOS + RESTART_NANOS_PER_BYTE * write.countBytes()
+                        && remainingNanos > WriteServices.WAIT_NANOS) {
             refuseAfterWait(finalCode, reason);
             return;
         }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>The decider repeats a prepare whose vote is late. A repetition gets the same response, without an evaluation.
- *   <li>The decider aborts only the intents that it knows. So a large part asks whether its attempt has ended, and then stores none.
+ *   <li>The decider aborts only the intents that it knows. So a large part, or one of many, asks whether its attempt has ended,
+ *       and then stores none.
  * </ul>
  */
 final class ExpensivePrepare {
@@ -49,7 +50,7 @@ final class ExpensivePrepare {
     static ExpensivePrepare register(LeaderTransactions transactions, CommitRequest.Prepare prepare, long byteCount) {
         ExpensivePrepare started = new ExpensivePrepare(transactions, prepare);
         transactions.expensivePrepares.putIfAbsent(started.id, started);
-        started.isQuerying = byteCount >= MIN_QUERYING_BYTES;
+        started.isQuerying = byteCount >= MIN_QUERYING_BYTES || prepare.widePartCount() > 0;
         started.queryDecider();
         return started;
     }

@@ -89,7 +89,7 @@ final class PrepareStep extends Step {
             // Waiting could keep another part of the same attempt, and so the split, from ending.
             sendResponse(new CommitResponse.Conflict("arc " + replica.getArcId() + " is about to split"));
         } else if (!canStoreRow()) {
-            if (PeerCalls.isSmallStep(prepare)) {
+            if (PeerCalls.isSmallStep(prepare) && transactions.getRows().isBusy()) {
                 refuseAsOverloaded();
             } else {
                 // The intents of the previous attempt may still fill the memory, and a refusal would only start another

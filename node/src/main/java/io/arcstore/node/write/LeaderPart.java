@@ -110,7 +110,9 @@ public abstract class LeaderPart implements Part {
 
     @Override
     public final void paceEvaluation(long byteCount, Runnable start) {
-        Outcome.Refused refusal = AdmissionRules.findConnectionRefusal(arrival, byteCount, isRetry());
+        // A redirection would discard the intents of the other parts, and the next attempt would meet them.
+        Outcome.Refused refusal =
+                holdsOtherLocks() ? null : AdmissionRules.findConnectionRefusal(arrival, byteCount, isRetry());
         if (isPaced) {
             start.run();
         } else if (refusal != null) {
