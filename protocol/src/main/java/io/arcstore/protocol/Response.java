@@ -293,7 +293,9 @@ public sealed interface Response
             @OptionalField(12) boolean hasUnflushedTokens,
             @OptionalField(21) boolean isDiskStalled,
             @OptionalField(22) List<String> unreachablePeerIds,
-            @OptionalField(30) @Nullable NodeTelemetry telemetry)
+
+            @Since(Feature.CALL_REPORTS) @OptionalField(30) @Nullable
+            NodeTelemetry telemetry)
             implements Response {
         public NodeStatus(
                 String nodeId,

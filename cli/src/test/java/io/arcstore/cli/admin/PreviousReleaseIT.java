@@ -145,6 +145,7 @@ class PreviousReleaseIT {
 
     /** After the kill, the previous release replays a log that this build has written. */
     private void rollBack() throws IOException {
+        runPrevious("node", "check-stop", "n1", "--wait=120").requireSuccess();
         cluster.stopNode("n1", "KILL");
         runPrevious("cluster", "start-node", "n1").requireSuccess();
         cluster.restartNodes(previousLauncher, "n2", "n3", "n4");
