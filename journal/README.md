@@ -248,6 +248,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [Nodes and gateways needed an executable temporary directory](unusable-temporary-directory.md)
 - [Outages of zones, and maintenance](zones-and-maintenance.md)
 - [A command whose reply was lost took effect twice](committed-command-ran-again.md)
+- [A stopping node printed a stack trace](accept-during-shutdown.md)
 
 ### Bugs: restarts and old disks
 
@@ -389,6 +390,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [A salvage, a removal and the finalization waited for each other](salvage-blocked-before-finalization.md)
 - [After a rollback, one member name made backups unrestorable](surrogate-name-before-finalization.md)
 - [Valid writes got 400 during a finalization](writes-refused-during-finalization.md)
+- [Commands of 0.3.1 took every upgraded node for unreachable](old-clients-get-no-status.md)
 
 ### Bugs: testing
 

@@ -1,6 +1,7 @@
 package io.arcstore.server.net;
 
 import io.arcstore.client.SystemClockScheduler;
+import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -10,6 +11,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop of a node: the one that runs the node and the sockets of its peers, or an I/O thread with sockets of clients. An iteration
@@ -30,6 +32,7 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
     private final Queue<Connection> unflushedPeerConnections = new ArrayDeque<>();
     private final Runnable iterationEnd = this::finishIteration;
+    private volatile @Nullable Channel listener;
     private boolean isIterationEndQueued;
     private double meanUtilization;
     private double peakUtilization;
@@ -103,8 +106,19 @@ public final class NodeLoop implements SystemClockScheduler, Executor, AutoClose
     @Override
     public void close() {
         stopTasks();
+        Channel listening = listener;
+        listener = null;
+        if (listening != null) {
+            // A loop that is shutting down still accepts connections, and logs a stack trace for each.
+            var _ = listening.close().awaitUninterruptibly();
+        }
         var _ = eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
         ioLoops.forEach(NodeLoop::close);
+    }
+
+    /** Makes {@link #close} start with the server socket {@code channel}. */
+    void setListener(Channel channel) {
+        listener = channel;
     }
 
     /** Returns a further loop, which fails and closes together with this one. */

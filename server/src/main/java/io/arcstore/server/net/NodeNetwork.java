@@ -172,6 +172,7 @@ public final class NodeNetwork {
         if (!bound.isSuccess()) {
             throw createListenFailure(address, bound.cause());
         }
+        loop.setListener(bound.channel());
         return (InetSocketAddress) bound.channel().localAddress();
     }
 

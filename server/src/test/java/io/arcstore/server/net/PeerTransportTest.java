@@ -70,6 +70,29 @@ class PeerTransportTest {
     }
 
     /** The sockets of a node, around a {@link NodeEndpoint} that records the names of its called methods. */
+    @Test
+    void loopStopsListeningBeforeItShutsDown() throws Exception {
+        try (Endpoint endpoint = new Endpoint("n1")) {
+            CompletableFuture<Void> release = new CompletableFuture<>();
+            CompletableFuture<Void> blocked = new CompletableFuture<>();
+            endpoint.loop.execute(() -> {
+                blocked.complete(null);
+                release.join();
+            });
+            blocked.join();
+
+            Thread closer = Thread.ofPlatform().start(endpoint::close);
+            while (closer.getState() != Thread.State.WAITING) {
+                Thread.sleep(1);
+            }
+
+            boolean isShuttingDown = endpoint.loop.getEventLoop().isShuttingDown();
+            release.complete(null);
+            closer.join();
+            assertThat(isShuttingDown).as("shutting down with an open listener").isFalse();
+        }
+    }
+
     private static final class Endpoint implements AutoCloseable {
         final BlockingQueue<String> events = new LinkedBlockingQueue<>();
         final NodeLoop loop = new NodeLoop(failure -> events.add(failure.toString()));
