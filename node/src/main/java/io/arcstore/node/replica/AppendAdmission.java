@@ -66,7 +66,10 @@ final class AppendAdmission {
         boolean isCatchUp = !isBlockingCommit
                 && append.commitIndex()
                         >= append.previousIndex() + append.entries().size();
-        isOverEntryBudget = !budgets.admitEntries(replica, byteCount, isCatchUp);
+        isOverEntryBudget = !budgets.admitAppend(replica, byteCount, isCatchUp);
+        if (isOverEntryBudget && isBlockingCommit) {
+            budgets.recordBlockedCommit();
+        }
         return !isOverEntryBudget;
     }
 }
