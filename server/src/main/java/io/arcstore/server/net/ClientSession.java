@@ -282,9 +282,16 @@ final class ClientSession implements Session {
                 || response instanceof Response.NodeStatus;
     }
 
-    /** Frames on the heap do not count, because {@link ClientChannel#hasCapacity} has bounded them before they were built. */
+    /** A topology or a status grows with the cluster, and has waited for no budget before it was built. */
+    private boolean lacksRoomForDescription(Response response) {
+        return shared.outputBudget().isExhausted()
+                && ReplyBytes.estimateClusterDescription(response) > ClientChannel.GUARANTEED_UNSENT_BYTES;
+    }
+
+    /** For other results, frames on the heap do not count, because {@link ClientChannel#hasCapacity} has bounded them before they were built. */
     private boolean isOutputFull(Response response) {
-        return connection.getUnsentDirectBytes() > MAX_UNSENT_BYTES
+        return lacksRoomForDescription(response)
+                || connection.getUnsentDirectBytes() > MAX_UNSENT_BYTES
                 || (shared.outputBudget().isExhaustedByDirectBytes()
                         && (connection.getBlockedBytes() > 0
                                 || getResultBytes(response) > ClientChannel.GUARANTEED_UNSENT_BYTES));
@@ -443,7 +450,9 @@ final class ClientSession implements Session {
                 onAnswered.run();
             }
             long resultBytes = estimateHeapBytes(response);
-            if (resultBytes > 0 && isDroppable(response) && channel.isTransitFull()) {
+            if (resultBytes > 0
+                    && isDroppable(response)
+                    && (channel.isTransitFull() || lacksRoomForDescription(response))) {
                 channel.returnResponse(0, () -> finishCall(TOO_MUCH_OUTPUT));
             } else {
                 channel.returnResponse(resultBytes, () -> finishCall(response));

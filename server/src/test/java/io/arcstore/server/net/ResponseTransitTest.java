@@ -2,9 +2,15 @@ package io.arcstore.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.arcstore.model.Arc;
+import io.arcstore.model.Extent;
+import io.arcstore.model.Fence;
+import io.arcstore.model.Interval;
+import io.arcstore.model.Placement;
 import io.arcstore.model.Position;
 import io.arcstore.model.Release;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.TopologyDelta;
 import io.arcstore.node.NodeEndpoint;
 import io.arcstore.node.port.MemoryBudget;
 import io.arcstore.node.port.RequestHandler;
@@ -31,8 +37,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The loop of the node answers the requests of a connection whose I/O thread is stalled. */
+/** The loop of the node answers the requests of connections whose output does not leave. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ResponseTransitTest {
     private static final String TOKEN = "the-root-token-of-the-test";
@@ -72,9 +79,7 @@ class ResponseTransitTest {
                 Session session = createSession(connection, nodeLoop, (_, _, responder) -> responder.accept(response));
                 connection.close();
                 for (int callId = 0; callId < REQUEST_COUNT; callId++) {
-                    ByteBuf frame = Unpooled.buffer();
-                    Frames.writeFrame(Frames.REQUEST, new RequestFrame(callId, new Request.GetNodeStatus()), frame);
-                    session.onFrame(frame.skipBytes(Frames.LENGTH_BYTES));
+                    sendRequest(session, callId, new Request.GetNodeStatus());
                 }
                 nodeLoop.postInput(() -> isExhausted.complete(outputBudget.isExhaustedByTransitBytes()));
                 isExhausted.join();
@@ -84,6 +89,44 @@ class ResponseTransitTest {
             assertThat(isReleased.get()).as("the budget is released").isTrue();
             assertThat(isExhausted.get()).as("the budget was exhausted").isTrue();
         }
+    }
+
+    /** The smaller topology fits a direct buffer, and the larger one is encoded on the heap. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1200})
+    void topologiesForManyConnectionsStayWithinTheOutputBudget(int arcCount) throws Exception {
+        Extent extent = new Extent(Interval.ofDocument(new Position(new byte[450])), null);
+        Placement placement =
+                new Placement(1, Arc.createInitial(1, extent, List.of("n1")), "n1", Fence.NONE, null, null);
+        Response topology = new Response.TopologyResult(
+                new TopologyDelta("cluster", 0, 1, null, Collections.nCopies(arcCount, placement)));
+        CompletableFuture<Long> unsentBytes = new CompletableFuture<>();
+        try (NodeLoop loop = new NodeLoop(unsentBytes::completeExceptionally)) {
+            loop.execute(() -> {
+                ConnectionSet connectionSet = new ConnectionSet(loop);
+                List<Connection> connections = Stream.generate(
+                                () -> new Connection(connectionSet, outputBudget, new SilentSession()))
+                        .limit(200)
+                        .toList();
+                for (Connection connection : connections) {
+                    Session session = createSession(connection, loop, (_, _, responder) -> responder.accept(topology));
+                    sendRequest(session, 1, new Request.GetTopology(0));
+                }
+                long byteCount = connections.stream()
+                        .mapToLong(Connection::getUnsentBytes)
+                        .sum();
+                connections.forEach(Connection::close);
+                unsentBytes.complete(byteCount);
+            });
+
+            assertThat(unsentBytes.get()).isBetween(MEMORY.getFrameBytes() / 2, MEMORY.getFrameBytes() * 5 / 4);
+        }
+    }
+
+    private static void sendRequest(Session session, long callId, Request request) {
+        ByteBuf frame = Unpooled.buffer();
+        Frames.writeFrame(Frames.REQUEST, new RequestFrame(callId, request), frame);
+        session.onFrame(frame.skipBytes(Frames.LENGTH_BYTES));
     }
 
     private Session createSession(Connection connection, NodeLoop nodeLoop, RequestHandler handler) {
