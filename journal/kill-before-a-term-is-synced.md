@@ -36,7 +36,10 @@ We first guessed at a starved CPU, which also slows the copy between the kills. 
 The file grows from 56 bytes to 48 KiB. A kill still counts as a reboot before the first sync of a start, a split or a snapshot, and with unsynced terms in more than 2,048 replicas.
 
 **Tests.** `ProcessRestartTest.processKilledBeforeItsTermIsSyncedKeepsThatTermAndItsVote` replaces a test that demanded a new incarnation id in this window, and catches the planted bug `TRUST_UNSYNCED_TERM`.
-Its two neighbours cover an old disk and an unsynced child.
+Its two neighbours cover an old disk and an unsynced child. `RolledBackMachinesIT` and `ProcessRestartIT` kill their nodes during elections again, and passed 7 of 7 runs, four of them with log syncs of 20 to 400 ms.
+
+On three real processes, the syncs of n2 hung, n1 was killed, and n2 was killed 0.4 s later and started again. Before, its log was "not known to be current" and the first put failed with 503.
+Afterwards it was current, and 20 of 20 puts succeeded. Each build ran once.
 
 ## The same window after SIGTERM
 

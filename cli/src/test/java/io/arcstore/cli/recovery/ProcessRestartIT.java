@@ -32,7 +32,8 @@ class ProcessRestartIT {
             putDocument(cluster, "1");
 
             waitUntilEveryArcServes(cluster);
-            SyncedKill.killNodes(cluster, List.of("n1", "n2"));
+            cluster.signalNode("n1", "KILL");
+            cluster.signalNode("n2", "KILL");
             startNodes(cluster, "n1", "n2");
             putDocument(cluster, "2");
 

@@ -38,7 +38,6 @@ class RolledBackMachinesIT {
             writeRoots(cluster, "new", ROOT_COUNT);
             cluster.run("delete", "users/0").requireSuccess();
             String expectedExport = cluster.run("export").requireSuccess();
-            waitUntilReplicasAreEqual(cluster);
 
             cluster.signalNode("n3", "STOP");
             killAndRestoreDisks(cluster, MAJORITY);
@@ -66,8 +65,7 @@ class RolledBackMachinesIT {
     void writesThatOneMachineSnapshotHasLostAreSavedAndCanBeApplied() throws IOException {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3)) {
             String clusterId = writeRoots(cluster, "old", ROOT_COUNT);
-            killVoters(cluster, MAJORITY);
-            copyDisk(cluster, "n2");
+            killAndCopyDisks(cluster, MAJORITY);
             Files.copy(TestCluster.getWatermarkFile(clusterId, "n2"), directory.resolve("n2.watermark"));
             startNodes(cluster, List.of("n2"));
             writeRoots(cluster, "new", ROOT_COUNT);
@@ -161,21 +159,11 @@ class RolledBackMachinesIT {
                 .reduce("", (_, later) -> later);
     }
 
-    /** A write is acknowledged without the third owner, and a scrub waits until that has applied it. */
-    private static void waitUntilReplicasAreEqual(TestCluster cluster) throws IOException {
-        RecoveryFixture.waitUntilNodesVote(cluster, ALL_NODES);
-        cluster.run("cluster", "scrub").requireSuccess();
-    }
-
-    /** Kills {@code nodeIds} so that they are voters on their present disks and watermarks. */
-    private static void killVoters(TestCluster cluster, List<String> nodeIds) throws IOException {
-        RecoveryFixture.waitUntilNodesVote(cluster, ALL_NODES);
-        SyncedKill.killNodes(cluster, nodeIds);
-    }
-
+    /** Each later node is killed during the elections that follow the previous kill. */
     private void killAndCopyDisks(TestCluster cluster, List<String> nodeIds) throws IOException {
-        killVoters(cluster, nodeIds);
+        RecoveryFixture.waitUntilNodesVote(cluster, ALL_NODES);
         for (String nodeId : nodeIds) {
+            cluster.signalNode(nodeId, "KILL");
             copyDisk(cluster, nodeId);
         }
     }
