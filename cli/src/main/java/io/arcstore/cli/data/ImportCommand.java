@@ -53,7 +53,12 @@ public final class ImportCommand extends ClientCommand {
                 barrier.awaitPredecessorExpiry();
                 return throttledWriter.writeBatch(batch);
             };
-            result = new Importer(batchWriter, rootDepths, progress::reportCount).importRecords(input);
+            result = new Importer(
+                            batchWriter,
+                            rootDepths,
+                            topology.getCluster().getIndexCatalog().indexes(),
+                            progress::reportCount)
+                    .importRecords(input);
         }
         Importer.Failure failure = result.failure();
         if (failure != null) {

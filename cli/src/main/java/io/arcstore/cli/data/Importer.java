@@ -4,19 +4,27 @@ import io.arcstore.cli.console.Failures;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.Coordinate;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.Index;
 import io.arcstore.model.Limits;
+import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RootDepths;
+import io.arcstore.model.index.CompiledIndex;
 import io.arcstore.routing.Operation;
 import io.arcstore.server.bulk.ThrottledWriter;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -28,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Records are grouped into batches by root. Batches run concurrently, except that a batch waits for every earlier one
  * with a coordinate in common, so the last record of a coordinate wins. All state belongs to the calling thread.
+ *
+ * <p>A unique index also orders records of different roots. A record with the values of a pending one waits until all are
+ * written. A batch that the index refuses may need a value that an earlier line releases, so its records are deferred: they are
+ * written one at a time, in line order, after all other pending batches.
  */
 final class Importer {
     /** A document, and a coordinate in which every character is escaped. */
@@ -50,10 +62,14 @@ final class Importer {
 
     private final Function<List<Operation>, CompletableFuture<Long>> batchWriter;
     private final RootDepths rootDepths;
+    private final List<CompiledIndex> uniqueIndexes;
     private final LongConsumer progressListener;
     private final Map<Coordinate, Batch> unsentByRoot = new LinkedHashMap<>();
     private final Queue<Batch> inFlight = new ArrayDeque<>();
     private final Map<String, Batch> lastWriterByCoordinate = new HashMap<>();
+    private final Map<UniqueKey, Claim> pendingClaims = new HashMap<>();
+    private final SortedMap<Long, Operation> deferredByLineNumber = new TreeMap<>();
+    private final Set<String> deferredCoordinates = new HashSet<>();
     private long unsentBytes;
     private long inFlightBytes;
     private int inFlightRecordCount;
@@ -68,9 +84,15 @@ final class Importer {
     record Result(
             long storedCount, long unknownCount, @Nullable Failure failure) {}
 
+    private record UniqueKey(long indexId, ByteBuffer values) {}
+
+    /** The last pending record with some {@link UniqueKey}. */
+    private record Claim(Coordinate coordinate, Batch batch) {}
+
     private static final class Batch {
         final List<Operation> operations = new ArrayList<>();
         final List<Long> lineNumbers = new ArrayList<>();
+        final List<UniqueKey> uniqueKeys = new ArrayList<>();
 
         /** Completes with null when the batch is stored as a whole, and otherwise with the cause. */
         final CompletableFuture<@Nullable Throwable> outcome = new CompletableFuture<>();
@@ -81,15 +103,23 @@ final class Importer {
         int storedCount;
 
         boolean isCompleted;
+
+        /** Whether every earlier line is stored, so that a refusal by a unique index is final. */
+        boolean isInLineOrder;
     }
 
     /** {@code progressListener} receives the number of stored records whenever it grows. */
     Importer(
             Function<List<Operation>, CompletableFuture<Long>> batchWriter,
             RootDepths rootDepths,
+            List<Index> indexes,
             LongConsumer progressListener) {
         this.batchWriter = batchWriter;
         this.rootDepths = rootDepths;
+        this.uniqueIndexes = indexes.stream()
+                .filter(index -> index.definition().isUnique())
+                .map(index -> new CompiledIndex(index.id(), index.definition()))
+                .toList();
         this.progressListener = progressListener;
     }
 
@@ -104,21 +134,62 @@ final class Importer {
                         record,
                         reader.getLineNumber(),
                         RECORD_OVERHEAD_BYTES + record.coordinate().length() + record.json().length);
+                if (!deferredByLineNumber.isEmpty()) {
+                    writePendingRecords();
+                }
             }
         } catch (ArcstoreException | IOException cause) {
             recordFailure(reader.getLineNumber(), cause);
         }
+        writePendingRecords();
+        return new Result(storedCount, unknownCount, failure);
+    }
+
+    private void writePendingRecords() {
         sendUnsentBatches();
         while (!inFlight.isEmpty()) {
             awaitOldestBatch();
         }
-        return new Result(storedCount, unknownCount, failure);
+        deferredByLineNumber.forEach((lineNumber, operation) -> {
+            if (isBeforeFailure(lineNumber)) {
+                Batch batch = new Batch();
+                batch.isInLineOrder = true;
+                batch.lineNumbers.add(lineNumber);
+                batch.operations.add(operation);
+                attemptWrite(batch.operations, batch.outcome, 1);
+                completeBatch(batch);
+            }
+        });
+        deferredByLineNumber.clear();
+        deferredCoordinates.clear();
+        pendingClaims.clear();
+    }
+
+    private List<UniqueKey> findUniqueKeys(Coordinate coordinate, byte[] json) {
+        List<UniqueKey> keys = new ArrayList<>();
+        for (CompiledIndex index : uniqueIndexes) {
+            byte[] values = index.getPattern().matchesPosition(PositionCodec.encode(coordinate, rootDepths))
+                    ? index.findValues(json)
+                    : null;
+            if (values != null) {
+                keys.add(new UniqueKey(index.getId(), ByteBuffer.wrap(values)));
+            }
+        }
+        return keys;
     }
 
     private void addRecord(Operation record, long lineNumber, int byteCount) {
         Coordinate coordinate = Coordinate.parseStrictly(record.coordinate());
         Coordinate root = rootDepths.getRoot(coordinate);
+        List<UniqueKey> uniqueKeys = findUniqueKeys(coordinate, record.json());
+        if (uniqueKeys.stream()
+                .map(pendingClaims::get)
+                .anyMatch(claim -> claim != null && !claim.coordinate().equals(coordinate))) {
+            writePendingRecords();
+        }
         Batch batch = unsentByRoot.computeIfAbsent(root, _ -> new Batch());
+        uniqueKeys.forEach(key -> pendingClaims.put(key, new Claim(coordinate, batch)));
+        batch.uniqueKeys.addAll(uniqueKeys);
         batch.lineNumbers.add(lineNumber);
         batch.operations.add(new Operation(coordinate.toString(), record.action(), List.of(), null));
         batch.byteCount += byteCount;
@@ -148,16 +219,29 @@ final class Importer {
         for (Operation operation : batch.operations) {
             Batch predecessor = lastWriterByCoordinate.get(operation.coordinate());
             // A write with an unknown outcome could still be applied after this batch.
-            if (predecessor != null && !awaitStored(predecessor)) {
+            boolean isBlocked = predecessor != null && !awaitStored(predecessor);
+            if (deferredCoordinates.contains(operation.coordinate())) {
+                deferRecords(batch);
+                return;
+            }
+            if (isBlocked) {
                 return;
             }
         }
-        if (failure == null || batch.lineNumbers.getFirst() < failure.lineNumber()) {
+        if (isBeforeFailure(batch.lineNumbers.getFirst())) {
             batch.operations.forEach(operation -> lastWriterByCoordinate.put(operation.coordinate(), batch));
             inFlight.add(batch);
             inFlightBytes += batch.byteCount;
             inFlightRecordCount += batch.operations.size();
             attemptWrite(batch.operations, batch.outcome, 1);
+        }
+    }
+
+    /** Defers the records of {@code batch} that are not stored, and with them each later batch that shares a coordinate. */
+    private void deferRecords(Batch batch) {
+        batch.operations.forEach(operation -> deferredCoordinates.add(operation.coordinate()));
+        for (int index = batch.storedCount; index < batch.operations.size(); index++) {
+            deferredByLineNumber.put(batch.lineNumbers.get(index), batch.operations.get(index));
         }
     }
 
@@ -182,6 +266,8 @@ final class Importer {
         inFlightBytes -= batch.byteCount;
         inFlightRecordCount -= batch.operations.size();
         batch.operations.forEach(operation -> lastWriterByCoordinate.remove(operation.coordinate(), batch));
+        batch.uniqueKeys.forEach(key ->
+                pendingClaims.computeIfPresent(key, (_, claim) -> claim.batch().equals(batch) ? null : claim));
     }
 
     /** Returns whether all records of {@code batch} are stored. */
@@ -204,6 +290,9 @@ final class Importer {
                 storedCount += sliceLength;
                 progressListener.accept(storedCount);
                 sliceLength = Math.min(sliceLength, batch.operations.size() - batch.storedCount);
+            } else if (!batch.isInLineOrder && hasCode(cause, ErrorCode.UNIQUE_VIOLATION)) {
+                deferRecords(batch);
+                return;
             } else if (sliceLength > 1 && RECORD_REFUSALS.stream().anyMatch(code -> hasCode(cause, code))) {
                 sliceLength /= 2;
             } else {
@@ -220,9 +309,13 @@ final class Importer {
     }
 
     private void recordFailure(long lineNumber, Throwable cause) {
-        if (failure == null || lineNumber < failure.lineNumber()) {
+        if (isBeforeFailure(lineNumber)) {
             failure = new Failure(lineNumber, cause);
         }
+    }
+
+    private boolean isBeforeFailure(long lineNumber) {
+        return failure == null || lineNumber < failure.lineNumber();
     }
 
     private static boolean hasCode(Throwable cause, ErrorCode code) {

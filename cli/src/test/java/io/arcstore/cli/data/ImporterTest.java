@@ -232,12 +232,12 @@ class ImporterTest {
 
     private Importer.Result importFile(String file) throws IOException {
         try (InputStream input = DataFiles.openInput(file)) {
-            return new Importer(this::storeBatch, RootDepths.DEFAULT, _ -> {}).importRecords(input);
+            return new Importer(this::storeBatch, RootDepths.DEFAULT, List.of(), _ -> {}).importRecords(input);
         }
     }
 
     private static Importer.Result importText(String text, Function<List<Operation>, CompletableFuture<Long>> writer) {
-        return new Importer(writer, RootDepths.DEFAULT, _ -> {})
+        return new Importer(writer, RootDepths.DEFAULT, List.of(), _ -> {})
                 .importRecords(new ByteArrayInputStream(text.getBytes(UTF_8)));
     }
 
