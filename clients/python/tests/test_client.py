@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
+import urllib3
 
-from arcstore import Arcstore, AsyncArcstore, OutcomeUnknownError, TestStore, start_test_store
+from arcstore import Arcstore, AsyncArcstore, InvalidRequestError, OutcomeUnknownError, TestStore, start_test_store
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 
@@ -45,6 +46,16 @@ def run_in_children(*functions: Callable[[], object]) -> None:
     for child in children:
         child.join(60)
     assert [child.exitcode for child in children] == [0] * len(children)
+
+
+def test_commit_with_an_unreadable_result_is_not_reported_as_refused(db: Arcstore, store: TestStore) -> None:
+    headers = {"authorization": f"Bearer {store.token}"}
+    urllib3.request("PUT", f"{store.url}/v1/documents/exponents/1/a", body=b"1e9999999999999999999", headers=headers)
+    with pytest.raises(InvalidRequestError, match="exponent"):
+        db.get("exponents/1/a")
+    with pytest.raises(OutcomeUnknownError, match="exponent"):
+        db.transaction().put("exponents/1/b", 1).get("exponents/1/a").commit()
+    assert db.get("exponents/1/b") is not None
 
 
 def check_round_trips(db: Arcstore, name: str) -> None:

@@ -32,7 +32,11 @@ def classify_attempt(url: str, outcome: Outcome, required_field: str) -> dict[st
             is_ambiguous=outcome.is_sent,
             is_unanswered=True,
         )
-    body = _parse_object(outcome.body)
+    try:
+        body = _parse_object(outcome.body)
+    except ArcstoreError as error:
+        # The result has a number that Python cannot represent, but its write has taken effect.
+        return AttemptFailure(error, "final", is_ambiguous=True)
     return body if outcome.status == 200 and required_field in body else _classify_refusal(url, outcome, body)
 
 
