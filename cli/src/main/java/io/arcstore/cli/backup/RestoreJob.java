@@ -20,6 +20,7 @@ import io.arcstore.protocol.RestoreTask;
 import io.arcstore.routing.Document;
 import io.arcstore.routing.ScanQuery;
 import io.arcstore.server.bulk.PartTasks;
+import io.arcstore.server.bulk.Retries;
 import io.arcstore.server.restore.RestoreMapping;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -108,7 +109,11 @@ public record RestoreJob(
                     selection.target(),
                     description.timeMicros(),
                     completed);
-            counts = writeDocuments(RunRecord.beginRun(client, run), intervals, indexes);
+            RunRecord record = RunRecord.beginRun(client, run);
+            if (resumed == null && selection.mode() == RestoreTask.Mode.EMPTY) {
+                requireStillEmptyTarget(record, mapping);
+            }
+            counts = writeDocuments(record, intervals, indexes);
         }
         return new Result(
                 description.timeMicros(),
@@ -203,6 +208,19 @@ public record RestoreJob(
         String text = String.join(
                 "\n", source.getIdentity(), "/" + selection.prefix(), "/" + selection.target(), mode.name());
         return UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString();
+    }
+
+    /** An earlier run can write until {@code record} has replaced it. A run that stayed listed would be resumed without this check. */
+    private void requireStillEmptyTarget(RunRecord record, RestoreMapping mapping) throws IOException {
+        try {
+            Retries.runStep("the check for an empty target", _ -> {
+                requireEmptyTarget(mapping);
+                return true;
+            });
+        } catch (IOException | RuntimeException failure) {
+            record.endRun();
+            throw failure;
+        }
     }
 
     /** An export above the root depth passes the whole cluster through this process, and a scan cannot name a segment that is a wildcard. */

@@ -4,11 +4,13 @@ import static io.arcstore.cli.backup.PrefixRestoreIT.exportDocuments;
 import static io.arcstore.cli.backup.PrefixRestoreIT.selectSubtree;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.arcstore.archive.format.Archive;
 import io.arcstore.archive.format.RestorePoint;
 import io.arcstore.cli.CommandResult;
 import io.arcstore.cli.TestCluster;
+import io.arcstore.cli.admin.ControllerCalls;
 import io.arcstore.client.ArcstoreClient;
 import io.arcstore.model.Arc;
 import io.arcstore.model.ArchiveLocation;
@@ -20,8 +22,11 @@ import io.arcstore.model.RestoreRun;
 import io.arcstore.model.RootDepths;
 import io.arcstore.protocol.ControllerRequest;
 import io.arcstore.protocol.ControllerResponse;
+import io.arcstore.protocol.RestoreTask;
 import io.arcstore.routing.Operation;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -131,6 +136,38 @@ class ArchiveRestoreIT {
         assertThat(exportDocuments(client, SELLER, false)).isEqualTo(selectSubtree(documentsAtMoment, SELLER, SELLER));
         assertThat(exportDocuments(client, "orders", false)).containsOnlyKeys("orders/3001");
         assertThat(exportDocuments(client, "users", true)).isEqualTo(users);
+    }
+
+    /** The write stands for one of an interrupted restore, whose tasks go on until the next run begins. */
+    @Test
+    void targetThatIsWrittenAfterItsFirstCheckIsRefused() throws IOException {
+        ArcstoreClient racingClient = (ArcstoreClient) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ArcstoreClient.class}, (_, method, arguments) -> {
+                    try {
+                        Object result = method.invoke(client, arguments);
+                        if (method.getName().equals("export")) {
+                            client.put("late/7/stray", "1".getBytes(UTF_8));
+                        }
+                        return result;
+                    } catch (InvocationTargetException failure) {
+                        throw failure.getCause();
+                    }
+                });
+        ArchiveLocation location =
+                ArchiveLocation.parse(archiveDirectory.toUri().toString(), Files.readString(keyFile), Map.of());
+        try (Archive archive = Archive.openArchive(location)) {
+            RestoreJob job = new RestoreJob(
+                    racingClient,
+                    new ArchiveRestoreSource(client, archive, location, null, 1),
+                    new RestoreTask.Selection(SELLER, "late/7", RestoreTask.Mode.EMPTY),
+                    /* restarts= */ false,
+                    _ -> _ -> {});
+
+            assertThatThrownBy(() -> job.runRestore(/* isDryRun= */ false)).hasMessageContaining("is not empty");
+        }
+        assertThat(exportDocuments(client, "late/7", false)).containsOnlyKeys("late/7/stray");
+        assertThat(ControllerCalls.fetchLatestTopology(client).getCluster().restores())
+                .isEmpty();
     }
 
     @Test
