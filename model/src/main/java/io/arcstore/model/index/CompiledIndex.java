@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rule that gives a document its entry in one index. It is immutable. */
 public final class CompiledIndex {
+    public static final String LONG_KEY_TEXT =
+            "has a key of more than " + Limits.MAX_INDEX_KEY_BYTES + " bytes, which is the limit, in the index '";
+
     private final long id;
     private final IndexDefinition definition;
     private final CoordinatePattern pattern;
@@ -103,8 +106,12 @@ public final class CompiledIndex {
 
     /** Returns what follows the coordinate of a document in the message for values above the limit. */
     public String describeLongKey() {
-        return "has a key of more than " + Limits.MAX_INDEX_KEY_BYTES + " bytes, which is the limit, in the index '"
-                + definition.name() + "'";
+        return LONG_KEY_TEXT + definition.name() + "'";
+    }
+
+    /** Returns whether {@code refusal} has the text of {@link #describeLongKey}, so that no smaller batch avoids it. */
+    public static boolean isLongKeyRefusal(ArcstoreException refusal) {
+        return String.valueOf(refusal.getMessage()).contains(LONG_KEY_TEXT);
     }
 
     private static ArcstoreException createRefusal(String message) {

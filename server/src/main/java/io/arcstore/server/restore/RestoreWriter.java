@@ -5,6 +5,7 @@ import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Limits;
 import io.arcstore.model.Position;
 import io.arcstore.model.PositionCodec;
+import io.arcstore.model.index.CompiledIndex;
 import io.arcstore.protocol.RestoreCounts;
 import io.arcstore.routing.Operation;
 import io.arcstore.server.bulk.Retries;
@@ -126,13 +127,15 @@ final class RestoreWriter {
         }
     }
 
-    /** Returns false if several {@code operations} were refused as too large. */
+    /** Returns false if several {@code operations} were refused as too large together. */
     private boolean awaitWrite(List<Operation> operations, CompletableFuture<Long> firstResult) {
         try {
             Retries.awaitCall("a write of the restore", firstResult, () -> sender.sendBatch(operations));
             return true;
         } catch (ArcstoreException refusal) {
-            if (refusal.getCode() != ErrorCode.TOO_LARGE || operations.size() == 1) {
+            if (refusal.getCode() != ErrorCode.TOO_LARGE
+                    || operations.size() == 1
+                    || CompiledIndex.isLongKeyRefusal(refusal)) {
                 throw refusal;
             }
             return false;

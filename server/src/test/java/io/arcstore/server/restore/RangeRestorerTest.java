@@ -14,6 +14,7 @@ import io.arcstore.model.PositionCodec;
 import io.arcstore.model.RestoreRun;
 import io.arcstore.model.RootDepths;
 import io.arcstore.model.StoredDocument;
+import io.arcstore.model.index.CompiledIndex;
 import io.arcstore.protocol.Mutation;
 import io.arcstore.protocol.RestoreCounts;
 import io.arcstore.protocol.RestoreTask;
@@ -44,6 +45,7 @@ class RangeRestorerTest {
     private final NavigableMap<Position, String> cluster = new TreeMap<>();
     private final List<List<Operation>> writes = new ArrayList<>();
     private int maxAcceptedOperations = Limits.MAX_BATCH_OPERATIONS;
+    private String longKeyCoordinate = "";
 
     @ParameterizedTest
     @CsvSource({
@@ -133,6 +135,16 @@ class RangeRestorerTest {
     }
 
     @Test
+    void rootWithOneLongIndexKeyIsLeftUnchanged() {
+        longKeyCoordinate = "a/1/orders/10";
+        fillCluster(createOrders(0, 21, "1"));
+
+        assertThatThrownBy(() -> restoreDocuments(createOrders(0, 21, "2"), "a/1", "a/1", Mode.EXACT, Phase.WRITE))
+                .hasMessageContaining("has a key of more than");
+        assertThat(cluster).isEqualTo(encodeDocuments(createOrders(0, 21, "1")));
+    }
+
+    @Test
     void exactRestoreOfSeveralRootsUnderAnotherCoordinateIsRefused() {
         assertThatThrownBy(() -> restoreDocuments(Map.of(), "a", "b", Mode.EXACT, Phase.WRITE))
                 .hasMessageContaining("--into");
@@ -164,6 +176,10 @@ class RangeRestorerTest {
     private CompletableFuture<Long> applyWrite(List<Operation> operations) {
         if (operations.size() > maxAcceptedOperations) {
             return CompletableFuture.failedFuture(new ArcstoreException(ErrorCode.TOO_LARGE, "too many operations"));
+        }
+        if (operations.stream().anyMatch(operation -> operation.coordinate().equals(longKeyCoordinate))) {
+            return CompletableFuture.failedFuture(new ArcstoreException(
+                    ErrorCode.TOO_LARGE, "'" + longKeyCoordinate + "' " + CompiledIndex.LONG_KEY_TEXT + "title'"));
         }
         writes.add(operations);
         for (Operation operation : operations) {
