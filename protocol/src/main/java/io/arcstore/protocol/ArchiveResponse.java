@@ -23,6 +23,7 @@ public sealed interface ArchiveResponse extends Response {
      * @param lastBase the newest complete base, or null
      * @param pendingBase the base that is being written, or null
      * @param failure why the writing of changes, that of the base or the deletion fails now, or null
+     * @param caughtUpAgeNanos the periods have every change that was acknowledged this long ago, by a monotonic clock; the maximum if unknown
      */
     @Tag(9402)
     @Since(Feature.ARCHIVES)
@@ -33,7 +34,8 @@ public sealed interface ArchiveResponse extends Response {
             long lagSeconds,
             @Nullable BaseSummary lastBase,
             @Nullable BaseSummary pendingBase,
-            @Nullable String failure)
+            @Nullable String failure,
+            long caughtUpAgeNanos)
             implements ArchiveResponse {}
 
     /** Commit times. {@code endSecond} is exclusive. */

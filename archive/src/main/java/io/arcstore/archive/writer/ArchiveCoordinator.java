@@ -60,6 +60,8 @@ public final class ArchiveCoordinator {
     public ArchiveResponse.Progress getProgress() {
         ManifestWriter currentWriter = writer;
         ArchiveCleaner currentCleaner = cleaner;
+        // Read first, so that the manifest is at least as new.
+        long caughtUpAgeNanos = currentWriter == null ? Long.MAX_VALUE : currentWriter.getCaughtUpAgeNanos();
         Manifest manifest = currentWriter == null ? null : currentWriter.findManifest();
         List<Manifest.Span> spans = manifest == null ? List.of() : manifest.spans();
         List<ArchiveResponse.Period> periods = manifest == null
@@ -88,7 +90,8 @@ public final class ArchiveCoordinator {
                                 currentCleaner == null ? null : currentCleaner.findFailure())
                         .filter(Objects::nonNull)
                         .findFirst()
-                        .orElse(null));
+                        .orElse(null),
+                caughtUpAgeNanos);
     }
 
     private static ArchiveResponse.@Nullable BaseSummary summarizeBase(Manifest.@Nullable Base base) {

@@ -32,6 +32,9 @@ final class ManifestWriter {
     private volatile @Nullable Manifest manifest;
     private volatile @Nullable BaseWriter baseWriter;
 
+    /** The {@link System#nanoTime} at the start of the last round that has published all changes in a restorable span. */
+    private volatile @Nullable Long caughtUpNanos;
+
     /** Whether {@link #manifest} was the newest one at the end of the last round. */
     private boolean isManifestCurrent;
 
@@ -58,6 +61,12 @@ final class ManifestWriter {
         return writer == null ? null : writer.findFailure();
     }
 
+    /** Returns the age up to which every acknowledged change is restorable, or {@link Long#MAX_VALUE}. Any thread may call it. */
+    long getCaughtUpAgeNanos() {
+        Long nanos = caughtUpNanos;
+        return nanos == null ? Long.MAX_VALUE : System.nanoTime() - nanos;
+    }
+
     void stopBase() {
         BaseWriter writer = baseWriter;
         if (writer != null) {
@@ -68,6 +77,7 @@ final class ManifestWriter {
 
     /** Returns whether the next round should follow at once. */
     boolean runRound() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
         archive.checkHeader();
         Manifest current = loadManifest();
         ArcSurvey survey = host.surveyArcs(settings.createdEpoch(), 0);
@@ -95,6 +105,9 @@ final class ManifestWriter {
         archive.createManifest(next);
         manifest = next;
         isManifestCurrent = true;
+        if (interruption == null && !hasBacklog && next.spans().getLast().findRestorableRange() != null) {
+            caughtUpNanos = startNanos;
+        }
         if (interruption != null) {
             LOGGER.info(
                     "The archive at {} starts a new base at {}, because {}.",

@@ -97,6 +97,22 @@ class ManifestWriterTest {
     }
 
     @Test
+    void onlyARoundThatBeginsAfterAChangeIsCaughtUpWithIt() throws Exception {
+        ManifestWriter writer = createWriter(EPOCH);
+        writer.runRound();
+        assertThat(writer.getCaughtUpAgeNanos()).isEqualTo(Long.MAX_VALUE);
+        completedBases.acquire();
+        runRounds(writer, 4);
+
+        cluster.advanceTime(3);
+        long changeNanos = System.nanoTime();
+        assertThat(System.nanoTime() - changeNanos).isLessThan(writer.getCaughtUpAgeNanos());
+        runRounds(writer, 4);
+
+        assertThat(writer.getCaughtUpAgeNanos()).isLessThan(System.nanoTime() - changeNanos);
+    }
+
+    @Test
     void retentionKeepsItsMomentsAndTheRestIsDeleted() throws Exception {
         ManifestWriter writer = createWriter(EPOCH);
         runRounds(writer, 80);

@@ -214,16 +214,21 @@ public final class ArchiveCommand {
         @Override
         int runAsAdministrator(ArcstoreClient client) throws InterruptedException {
             long nowSecond = Instant.now().getEpochSecond();
-            long deadlineNanos = System.nanoTime() + CATCH_UP_TIMEOUT.toNanos();
+            long startNanos = System.nanoTime();
             ArchiveStatus status = ArchiveStatus.fetchStatus(client);
             ArchiveSettings settings = status.settings();
             if (settings == null) {
                 output.printResult(status::writeFields, status::formatText);
                 return ExitCode.OK;
             }
-            while (status.getEndSecond() <= nowSecond && System.nanoTime() - deadlineNanos < 0) {
+            // Commit times can be ahead of this clock, which only makes the present moment restorable.
+            boolean isCaughtUp = false;
+            while ((!isCaughtUp || status.getEndSecond() <= nowSecond)
+                    && System.nanoTime() - startNanos < CATCH_UP_TIMEOUT.toNanos()) {
                 Thread.sleep(POLL_INTERVAL);
+                long elapsedNanos = System.nanoTime() - startNanos;
                 status = ArchiveStatus.fetchStatus(client);
+                isCaughtUp |= status.hasChangesUpTo(elapsedNanos);
             }
             long epoch = ControllerCalls.call(
                             client,
@@ -232,7 +237,7 @@ public final class ArchiveCommand {
                     .epoch();
             TokenCommand.Subcommand.awaitEpoch(client, epoch);
             String lastTime = status.findLastTime();
-            boolean isComplete = status.getEndSecond() > nowSecond;
+            boolean isComplete = isCaughtUp;
             output.printResult(
                     json -> json.addString("state", "stopped")
                             .addString("url", settings.location().url())

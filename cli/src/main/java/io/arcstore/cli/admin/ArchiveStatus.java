@@ -58,6 +58,11 @@ record ArchiveStatus(@Nullable ArchiveSettings settings, ArchiveResponse.@Nullab
         return getEndSecond() == 0 ? null : formatLastTime(getEndSecond());
     }
 
+    /** Returns whether every change is restorable that was acknowledged {@code ageNanos} before this status was requested. */
+    boolean hasChangesUpTo(long ageNanos) {
+        return progress != null && progress.caughtUpAgeNanos() <= ageNanos;
+    }
+
     boolean isRestorable() {
         return progress != null && progress.isRestorable();
     }
