@@ -3,6 +3,7 @@ package io.arcstore.server.net;
 import io.arcstore.model.ArcstoreException;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.ExpiryTimes;
 import io.arcstore.model.Feature;
 import io.arcstore.model.Release;
 import io.arcstore.model.Topology;
@@ -19,6 +20,8 @@ import io.arcstore.protocol.wire.HelloReply;
 
 /** The protocol version of an accepted connection, which is the newest that both sides know. */
 record ConnectionVersion(int version, NodeEndpoint node) {
+    private static final String BACKUP_REFUSAL =
+            "this backup would lack the expiry times and the indexes of the cluster; use the command of release 0.4.0";
     private static final String PROVISIONAL_REFUSAL =
             "the node has recovered without the controller, and serves clients before release 0.4.0 only once that is back";
 
@@ -59,20 +62,43 @@ record ConnectionVersion(int version, NodeEndpoint node) {
         if (node.getTopology() != null) {
             requireEnabled(request, cluster);
         }
+        if (version < Feature.INDEXES.getFormatVersion()
+                && request instanceof BackupRequest.ReadCapturedArc
+                && hasIndexes()) {
+            throw new ArcstoreException(ErrorCode.INVALID_REQUEST, BACKUP_REFUSAL);
+        }
         if (request instanceof ControllerRequest.ChangeMembers change
                 && change.change() instanceof ControllerRequest.AddNodes) {
             requireNodeVersion(version, cluster.getRequiredProtocolVersion());
         }
     }
 
-    /** Returns {@code response}, or a refusal if the node has recovered provisionally since {@link #checkRequest}. */
+    /** Returns {@code response}, or a refusal if a backup would drop its expiry times, or the node has recovered provisionally since {@link #checkRequest}. */
     Response filterResponse(Request request, Response response) {
+        if (version < Feature.EXPIRY.getFormatVersion()
+                && request instanceof BackupRequest.ReadCapturedArc
+                && hasExpiryTimes(response)) {
+            return Response.ErrorResponse.of(ErrorCode.INVALID_REQUEST, BACKUP_REFUSAL);
+        }
         if (!mayUseUndetectedFork(request)) {
             return response;
         }
         return Response.ErrorResponse.of(
                 request instanceof Request.Write ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
                 PROVISIONAL_REFUSAL);
+    }
+
+    private boolean hasIndexes() {
+        Topology topology = node.getTopology();
+        return topology != null
+                && !topology.getCluster().getIndexCatalog().listDefinitions().isEmpty();
+    }
+
+    private static boolean hasExpiryTimes(Response response) {
+        return response instanceof Response.PartitionResult result
+                && result.results().stream()
+                        .flatMap(scan -> scan.documents().stream())
+                        .anyMatch(document -> document.expiresAt() != ExpiryTimes.NEVER);
     }
 
     /** An older client ignores the provisional epoch of a response, so it would accept old documents after it has seen a later epoch. */

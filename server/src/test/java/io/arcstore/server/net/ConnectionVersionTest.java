@@ -7,15 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.arcstore.model.AccessToken;
 import io.arcstore.model.ClusterVersion;
 import io.arcstore.model.ErrorCode;
+import io.arcstore.model.ExpiryTimes;
 import io.arcstore.model.Feature;
+import io.arcstore.model.Interval;
 import io.arcstore.model.Position;
 import io.arcstore.model.Role;
 import io.arcstore.model.Since;
+import io.arcstore.model.StoredDocument;
 import io.arcstore.node.NodeEndpoint;
+import io.arcstore.protocol.BackupRequest;
 import io.arcstore.protocol.CredentialResponse;
 import io.arcstore.protocol.Request;
 import io.arcstore.protocol.RequestId;
 import io.arcstore.protocol.Response;
+import io.arcstore.protocol.Scan;
+import io.arcstore.protocol.ScanResult;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,6 +73,26 @@ class ConnectionVersionTest {
             assertThatCode(() -> served.checkRequest(write)).doesNotThrowAnyException();
             assertThat(served.filterResponse(write, response)).isSameAs(response);
         }
+    }
+
+    @Test
+    void olderBackupIsRefusedADocumentWithAnExpiryTime() {
+        Request read = new BackupRequest.ReadCapturedArc(1, 1, 1, new Scan(Interval.ALL, false, 1, 1), List.of());
+        int version = Feature.EXPIRY.getFormatVersion();
+        Response expiring = createScanResult(1_900_000_000);
+        Response permanent = createScanResult(ExpiryTimes.NEVER);
+
+        assertThat(createConnectionVersion(version - 1, 0).filterResponse(read, expiring))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST);
+        assertThat(createConnectionVersion(version - 1, 0).filterResponse(read, permanent))
+                .isSameAs(permanent);
+        assertThat(createConnectionVersion(version, 0).filterResponse(read, expiring))
+                .isSameAs(expiring);
+    }
+
+    private static Response createScanResult(long expiresAt) {
+        StoredDocument document = new StoredDocument(Position.MIN, 1, new byte[] {'1'}, expiresAt);
+        return new Response.PartitionResult(1, List.of("n1"), List.of(new ScanResult(List.of(document), false)), null);
     }
 
     @Test
