@@ -160,6 +160,9 @@ final class ControllerSession {
         TopologyDraft draft = new TopologyDraft(host.getTopology());
         reports.updateMembers(draft.getBase());
         rebuildPolicy.removeEndedRequests(draft);
+        if (rebuildPolicy.updateEvacuatedMembers(draft)) {
+            rebalancer.onMemberReturned(draft);
+        }
         drainProtocol.requestRemainingFences(draft);
         reports.foldDescriptors(draft);
         cleanup.supersedeMovesToDownNodes(draft);

@@ -70,16 +70,18 @@ final class Rebalancer {
     }
 
     void onMemberChange(ControllerRequest.MemberChange change, TopologyDraft draft) {
-        long joinWindowNanos = Math.clamp(
-                draft.getBase().getCluster().members().size() * JOIN_WINDOW_PER_MEMBER_NANOS,
-                MIN_JOIN_WINDOW_NANOS,
-                MAX_JOIN_WINDOW_NANOS);
-        nextPlanNanos = getNanos() + (change instanceof ControllerRequest.AddNodes ? joinWindowNanos : 0);
+        nextPlanNanos = getNanos() + (change instanceof ControllerRequest.AddNodes ? getJoinWindowNanos(draft) : 0);
         if (change instanceof ControllerRequest.ReplaceNode replacement) {
             replacements.removeIf(earlier -> earlier.oldNodeId().equals(replacement.oldNodeId())
                     || host.getTopology().findMember(earlier.oldNodeId()) == null);
             replacements.add(replacement);
         }
+    }
+
+    /** The nodes of a zone return one after another, and share one plan like nodes that join. */
+    void onMemberReturned(TopologyDraft draft) {
+        completedCluster = null;
+        nextPlanNanos = getNanos() + getJoinWindowNanos(draft);
     }
 
     /**
@@ -127,6 +129,13 @@ final class Rebalancer {
 
     PlanTask createPlanTask(Topology topology, List<ControllerRequest.ReplaceNode> plannedReplacements) {
         return new PlanTask(topology, reports, rebuildPolicy, plannedReplacements);
+    }
+
+    private static long getJoinWindowNanos(TopologyDraft draft) {
+        return Math.clamp(
+                draft.getBase().getCluster().members().size() * JOIN_WINDOW_PER_MEMBER_NANOS,
+                MIN_JOIN_WINDOW_NANOS,
+                MAX_JOIN_WINDOW_NANOS);
     }
 
     private void delayNextPlan(ClusterState cluster, long durationNanos) {

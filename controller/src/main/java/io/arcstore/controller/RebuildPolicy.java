@@ -91,6 +91,26 @@ final class RebuildPolicy {
         });
     }
 
+    /** Records the members that have failed, and starts a rebalancing for those that can take replicas again. Returns whether it did. */
+    boolean updateEvacuatedMembers(TopologyDraft draft) {
+        ClusterState cluster = draft.getBase().getCluster();
+        if (!draft.getBase().isEnabled(Feature.MAINTENANCE)) {
+            return false;
+        }
+        List<String> returnedNodeIds = cluster.listEvacuatedNodeIdsOutsideMaintenance().stream()
+                .filter(nodeId -> draft.getBase().findMember(nodeId) != null && reports.isReachable(nodeId))
+                .toList();
+        draft.editCluster(edited -> {
+            edited.evacuatedNodeIds = cluster.members().stream()
+                    .map(Member::id)
+                    .filter(nodeId -> isFailed(nodeId)
+                            || (cluster.evacuatedNodeIds().contains(nodeId) && !returnedNodeIds.contains(nodeId)))
+                    .toList();
+            edited.isRebalancing |= !returnedNodeIds.isEmpty();
+        });
+        return !returnedNodeIds.isEmpty();
+    }
+
     private boolean isExpired(Maintenance maintenance) {
         long startNanos = maintenanceStartNanos.computeIfAbsent(maintenance, _ -> getNanos());
         return getNanos() - startNanos >= TimeUnit.MILLISECONDS.toNanos(maintenance.durationMillis());

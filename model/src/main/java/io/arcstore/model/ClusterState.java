@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param updatedEpoch the epoch that last changed this record
  * @param removedNodeIds identities that may never join again
  * @param drainedNodeIds the nodes named by the drain in force; empty when the cluster is not draining
- * @param isRebalancing set by a change of the members, until the planner finds nothing left to move
+ * @param isRebalancing set by a change of the members or the return of an evacuated one, until the planner finds nothing left to move
  * @param removedAddresses the address of each removed member, except for those that release 0.1.0 removed
  * @param joiningNodeIds the staying members that have joined or changed their weight since {@code isRebalancing} was set
  * @param maintenances at most one for each member
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param autoRecoveryDelayMillis how long a majority of rebooted owners waits for the others before their arc continues by itself, or 0
  *     for never. It gains the arcs of a machine that stays down after a power cut. It is 0 by default, because one old disk in that
  *     majority then loses acknowledged writes. Set it only if no disk is ever restored; see journal/power-cut-without-an-owner.md.
+ * @param evacuatedNodeIds the members that have failed, so that their replicas may have moved, until the planner can give them their share again
  */
 public record ClusterState(
         long updatedEpoch,
@@ -44,7 +45,8 @@ public record ClusterState(
         long autoRecoveryDelayMillis,
 
         @OptionalField(40) @Since(Feature.INDEXES) @Nullable IndexCatalog indexCatalog,
-        @OptionalField(45) @Since(Feature.RESTORE_RUNS) List<RestoreRun> restores) {
+        @OptionalField(45) @Since(Feature.RESTORE_RUNS) List<RestoreRun> restores,
+        @OptionalField(46) @Since(Feature.MAINTENANCE) List<String> evacuatedNodeIds) {
     /** Creates the state of a new cluster. */
     public ClusterState(
             long updatedEpoch,
@@ -69,6 +71,7 @@ public record ClusterState(
                 List.of(),
                 0,
                 null,
+                List.of(),
                 List.of());
     }
 
@@ -129,6 +132,14 @@ public record ClusterState(
 
     public List<String> listMaintenanceNodeIds() {
         return maintenances.stream().map(Maintenance::nodeId).toList();
+    }
+
+    /** Returns the evacuated members that get replicas as soon as they run. */
+    public List<String> listEvacuatedNodeIdsOutsideMaintenance() {
+        List<String> maintenanceNodeIds = listMaintenanceNodeIds();
+        return evacuatedNodeIds.stream()
+                .filter(nodeId -> !maintenanceNodeIds.contains(nodeId))
+                .toList();
     }
 
     public ChangeConsumers getChangeConsumers() {
@@ -198,6 +209,7 @@ public record ClusterState(
         public long autoRecoveryDelayMillis;
         public @Nullable IndexCatalog indexCatalog;
         public List<RestoreRun> restores;
+        public List<String> evacuatedNodeIds;
 
         public Builder(ClusterState state) {
             updatedEpoch = state.updatedEpoch;
@@ -217,6 +229,7 @@ public record ClusterState(
             autoRecoveryDelayMillis = state.autoRecoveryDelayMillis;
             indexCatalog = state.indexCatalog;
             restores = state.restores;
+            evacuatedNodeIds = state.evacuatedNodeIds;
         }
 
         public ClusterState build() {
@@ -237,7 +250,8 @@ public record ClusterState(
                     failedNodeIds,
                     autoRecoveryDelayMillis,
                     indexCatalog,
-                    restores);
+                    restores,
+                    evacuatedNodeIds);
         }
     }
 }

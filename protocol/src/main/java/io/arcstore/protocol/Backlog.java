@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * step counts as at least one record.
  *
  * @param recordsByNode by member id, without the members that have none
- * @param isRebalancing whether the planner has yet to confirm that a change of the members is complete
+ * @param isRebalancing whether the planner has yet to confirm that a change of the members, or the return of an evacuated one, is complete
  * @param isExact false if the records are only a lower bound, because no owner of a pending arc has answered, or because the share of an unreachable node is not planned
  */
 public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing, boolean isExact) {
@@ -118,7 +118,38 @@ public record Backlog(Map<String, Long> recordsByNode, boolean isRebalancing, bo
         }
         leavingNodeIds.forEach(nodeId -> records.putIfAbsent(nodeId, 1L));
         records.keySet().removeIf(nodeId -> topology.findMember(nodeId) == null);
-        return new Backlog(records, topology.getCluster().isRebalancing(), isExact);
+        return new Backlog(
+                records, topology.getCluster().isRebalancing() || hasReturnedMember(topology, statuses), isExact);
+    }
+
+    /** An evacuated member answers before the controller has its first report. */
+    private static boolean hasReturnedMember(Topology topology, Collection<Response.NodeStatus> statuses) {
+        List<String> evacuatedNodeIds = topology.getCluster().listEvacuatedNodeIdsOutsideMaintenance();
+        return statuses.stream()
+                .anyMatch(status -> evacuatedNodeIds.contains(status.nodeId()) && !status.isDiskStalled());
+    }
+
+    /**
+     * Counts the data replicas on members without a status that no leader has reported as current. They are no part of the backlog, so
+     * that a change of the members can complete beside a node that is down.
+     */
+    public static long countUnconfirmedReplicas(Topology topology, Collection<Response.NodeStatus> statuses) {
+        Set<String> answeringNodeIds =
+                statuses.stream().map(Response.NodeStatus::nodeId).collect(Collectors.toSet());
+        Set<Long> ledArcIds = new HashSet<>();
+        addLedArcIds(statuses, ledArcIds);
+        Map<Long, Set<String>> laggingNodeIds = ReplicaStatus.findLaggingNodeIds(statuses);
+        return topology.getPlacements().stream()
+                .map(Placement::arc)
+                .filter(arc -> arc.id() != Arc.CONTROLLER_ID)
+                .mapToLong(arc -> arc.owners().stream()
+                        .filter(owner -> !answeringNodeIds.contains(owner))
+                        .filter(owner -> !ledArcIds.contains(arc.id())
+                                || laggingNodeIds
+                                        .getOrDefault(arc.id(), Set.of())
+                                        .contains(owner))
+                        .count())
+                .sum();
     }
 
     /**
