@@ -32,6 +32,8 @@ public final class TopologyCache {
     private volatile @Nullable Topology topology;
     private int durableRequiredVersion;
     private int tokenFlushCount;
+    private boolean isFlushingMembers;
+    private boolean hasUnflushedMembers;
 
     public TopologyCache(BufferedStore store, Transport transport) {
         this.store = store;
@@ -127,12 +129,36 @@ public final class TopologyCache {
                 && delta.cluster() != null
                 && delta.cluster().autoRecoveryDelayMillis()
                         != topology.getCluster().autoRecoveryDelayMillis();
+        boolean addsMember = topology != null
+                && delta.cluster() != null
+                && countKnownNodes(delta.cluster()) > countKnownNodes(topology.getCluster());
         TopologyDelta upgraded = excludeOldReleases(delta);
         topology = topology == null ? Topology.create(upgraded) : topology.apply(upgraded);
         storeAndPublish(topology, upgraded, changesTokens);
         if (changesAutoRecovery) {
             // The setting applies after a power cut.
             store.flush(() -> {});
+        }
+        if (addsMember) {
+            // After a power cut, a silent seed that the stored topology lacks is evidence of old disks.
+            hasUnflushedMembers = true;
+            flushMembers();
+        }
+    }
+
+    private static int countKnownNodes(ClusterState cluster) {
+        return cluster.members().size() + cluster.removedNodeIds().size();
+    }
+
+    /** The joins during one flush share the next. */
+    private void flushMembers() {
+        if (hasUnflushedMembers && !isFlushingMembers) {
+            hasUnflushedMembers = false;
+            isFlushingMembers = true;
+            store.flush(() -> {
+                isFlushingMembers = false;
+                flushMembers();
+            });
         }
     }
 

@@ -435,9 +435,12 @@ public final class HistoryGuard {
         // Release 0.1.0 kept no addresses of removed members, so each such member can explain one seed.
         int unknownAddressCount =
                 cluster.removedNodeIds().size() - cluster.removedAddresses().size();
+        // An epoch that this node has adopted since its start can explain a seed.
+        List<String> unknownSeeds =
+                silentSeeds.stream().filter(seed -> !cluster.listsAddress(seed)).toList();
         return new StalenessEvidence(
                 getReportedEpoch(),
-                silentSeeds.size() > unknownAddressCount ? silentSeeds : List.of(),
+                unknownSeeds.size() > unknownAddressCount ? unknownSeeds : List.of(),
                 rivalHistory == null ? 0 : rivalHistory.epoch(),
                 context.log().getLaterEpoch(),
                 isRivalAnswering(),

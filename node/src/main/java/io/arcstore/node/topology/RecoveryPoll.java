@@ -3,12 +3,12 @@ package io.arcstore.node.topology;
 import io.arcstore.model.Arc;
 import io.arcstore.model.Member;
 import io.arcstore.model.Topology;
-import io.arcstore.node.core.PeerCalls;
+import io.arcstore.node.core.NodeContext;
 import io.arcstore.node.core.TopologyCache;
-import io.arcstore.protocol.Request;
 import io.arcstore.protocol.Response;
 import io.arcstore.protocol.Scheduler;
 import io.arcstore.protocol.StalenessEvidence;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +34,13 @@ final class RecoveryPoll {
 
     private final Scheduler scheduler;
     private final TopologyCache topologyCache;
-    private final PeerCalls calls;
+    private final NodeContext context;
     private final HistoryGuard guard;
+    private final Set<String> silentNodeIds = new HashSet<>();
+
+    /** The last status of each member since the start of the last poll, also if it has arrived after its end. */
+    private final Map<String, Response.NodeStatus> statuses = new TreeMap<>();
+
     private boolean isPolling;
     private boolean isContactWaitRequired;
     private @Nullable Clearance requestedClearance;
@@ -49,10 +54,10 @@ final class RecoveryPoll {
 
     private record Clearance(long loggedEpoch, List<String> voterIds, Runnable task) {}
 
-    RecoveryPoll(Scheduler scheduler, TopologyCache topologyCache, PeerCalls calls, HistoryGuard guard) {
-        this.scheduler = scheduler;
-        this.topologyCache = topologyCache;
-        this.calls = calls;
+    RecoveryPoll(NodeContext context, HistoryGuard guard) {
+        this.context = context;
+        this.scheduler = context.scheduler();
+        this.topologyCache = context.topology();
         this.guard = guard;
         this.clearanceEndNanos = scheduler.getNanos();
         this.resultEndNanos = clearanceEndNanos;
@@ -112,27 +117,31 @@ final class RecoveryPoll {
         List<String> memberIds = topologyCache.get().getCluster().members().stream()
                 .map(Member::id)
                 .toList();
+        statuses.clear();
         // The second round has what clients have reported while the first waited for silent members.
-        collectStatuses(memberIds, first -> collectStatuses(List.copyOf(first.keySet()), this::finishPoll));
+        startRound(memberIds, answeredIds -> startRound(answeredIds, this::finishPoll));
     }
 
-    /** Yields the status of each node that answers, by its id. */
-    private void collectStatuses(List<String> nodeIds, Consumer<Map<String, Response.NodeStatus>> callback) {
-        Map<String, Response.NodeStatus> statuses = new TreeMap<>();
-        Set<String> pendingIds = new HashSet<>(nodeIds);
-        if (nodeIds.isEmpty()) {
-            callback.accept(statuses);
-        }
-        for (String nodeId : nodeIds) {
-            calls.call(nodeId, new Request.GetNodeStatus(), computeStatusTimeoutNanos(), response -> {
-                if (response instanceof Response.NodeStatus status) {
-                    statuses.put(nodeId, status);
-                }
-                pendingIds.remove(nodeId);
-                if (pendingIds.isEmpty()) {
-                    callback.accept(statuses);
-                }
-            });
+    private void startRound(Collection<String> nodeIds, Consumer<Set<String>> onComplete) {
+        new StatusRound(
+                        context,
+                        silentNodeIds,
+                        computeStatusTimeoutNanos(),
+                        CONTACT_TIMEOUT_NANOS,
+                        this::addStatus,
+                        onComplete)
+                .start(nodeIds);
+    }
+
+    private void addStatus(String nodeId, Response.NodeStatus status) {
+        statuses.put(nodeId, status);
+        if (!isPolling) {
+            long previousRequiredEpoch = polledRequiredEpoch;
+            updateResult();
+            if (polledRequiredEpoch > previousRequiredEpoch
+                    || polledEpoch > topologyCache.get().getEpoch()) {
+                clearanceEndNanos = scheduler.getNanos();
+            }
         }
     }
 
@@ -145,9 +154,19 @@ final class RecoveryPoll {
         return Math.max(POLL_TIMEOUT_NANOS, replicasPerNode * STATUS_NANOS_PER_REPLICA);
     }
 
-    private void finishPoll(Map<String, Response.NodeStatus> statuses) {
+    private void finishPoll(Set<String> answeredIds) {
         isPolling = false;
         resultEndNanos = scheduler.getNanos() + CLEARANCE_NANOS;
+        updateResult();
+        Clearance clearance = requestedClearance;
+        requestedClearance = null;
+        if (clearance != null && isCleared(clearance, answeredIds)) {
+            clearanceEndNanos = resultEndNanos;
+            clearance.task().run();
+        }
+    }
+
+    private void updateResult() {
         polledEpoch =
                 statuses.values().stream().mapToLong(Response.NodeStatus::epoch).reduce(0, Math::max);
         polledRequiredEpoch = statuses.values().stream()
@@ -155,12 +174,6 @@ final class RecoveryPoll {
                 .filter(Objects::nonNull)
                 .mapToLong(StalenessEvidence::getRequiredEpoch)
                 .reduce(0, Math::max);
-        Clearance clearance = requestedClearance;
-        requestedClearance = null;
-        if (clearance != null && isCleared(clearance, statuses.keySet())) {
-            clearanceEndNanos = resultEndNanos;
-            clearance.task().run();
-        }
     }
 
     private boolean isCleared(Clearance clearance, Set<String> answeredIds) {

@@ -88,7 +88,7 @@ public final class TopologyService {
         this.nextQueryNanos = context.getNanos();
         this.nextWholeQueryNanos = nextQueryNanos;
         this.historyGuard = new HistoryGuard(context, onCurrent -> requestConfirmation(onCurrent, null));
-        this.recoveryPoll = new RecoveryPoll(context.scheduler(), context.topology(), context.calls(), historyGuard);
+        this.recoveryPoll = new RecoveryPoll(context, historyGuard);
         this.controllerWitness = new ControllerWitness(context.scheduler(), context.topology(), replicas, recoveryPoll);
     }
 
