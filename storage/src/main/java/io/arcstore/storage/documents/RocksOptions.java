@@ -11,6 +11,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -31,6 +32,13 @@ final class RocksOptions implements AutoCloseable {
     private static final long MIN_CACHE_SHARD_BYTES = 16 << 20;
     private static final int MAX_CACHE_SHARD_BITS = 5;
     private static final int BLOCK_BYTES = 8 << 10;
+
+    /** An index has a key for each block, of up to the size of a coordinate. A reader loads one partition of it at a time. */
+    private static final int INDEX_PARTITION_BYTES = 16 << 10;
+
+    /** The keys in between omit their common prefix. That shrinks the index of a table that is being written, which is whole in memory. */
+    private static final int INDEX_RESTART_INTERVAL = 16;
+
     private static final int FILTER_BITS_PER_KEY = 10;
 
     /** With two, writes stop when a checkpoint asks for a flush while another one runs. */
@@ -220,6 +228,9 @@ final class RocksOptions implements AutoCloseable {
         return new BlockBasedTableConfig()
                 .setBlockCache(blockCache)
                 .setBlockSize(BLOCK_BYTES)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setMetadataBlockSize(INDEX_PARTITION_BYTES)
+                .setIndexBlockRestartInterval(INDEX_RESTART_INTERVAL)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true);
     }
