@@ -24,7 +24,7 @@ it is built, and it took the size of a topology or status for 0. Each request fo
 
 | 400 at once | Before | After |
 |---|---|---|
-| Clients that each get one document, on two I/O threads | 88 succeed, four nodes end | 266 succeed within their 5 s, no node ends |
+| Clients that each get one document, on two I/O threads | 88 succeed, four nodes end | 266 succeed, no node ends |
 | `/v1/status?arcs=true` | 1 succeeds, the node ends | 62 succeed, 338 get 429 |
 | `/v1/routes`, and `/metrics` of a node | All succeed | All succeed |
 
