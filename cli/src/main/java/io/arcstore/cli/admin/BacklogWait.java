@@ -10,6 +10,7 @@ import java.io.Console;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -78,8 +79,27 @@ final class BacklogWait {
     }
 
     /** Returns the first status of {@code minEpoch} or later that has no backlog. */
-    @SuppressWarnings("SystemConsoleNull") // It returns null again since JDK 25.
     ClusterStatus waitForEmptyBacklog(Supplier<ClusterStatus> statusSource, long minEpoch, Deadline deadline)
+            throws InterruptedException {
+        return waitForEmptyBacklog(statusSource, _ -> 0, minEpoch, deadline);
+    }
+
+    /** Like {@link #waitForEmptyBacklog}, but each replica of an unreachable member that may be behind counts as one record. */
+    ClusterStatus waitForCurrentReplicas(Supplier<ClusterStatus> statusSource, long minEpoch, Deadline deadline)
+            throws InterruptedException {
+        return waitForEmptyBacklog(
+                statusSource,
+                status -> Backlog.countUnconfirmedReplicas(status.topology(), status.getNodeStatuses()),
+                minEpoch,
+                deadline);
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // It returns null again since JDK 25.
+    private ClusterStatus waitForEmptyBacklog(
+            Supplier<ClusterStatus> statusSource,
+            ToLongFunction<ClusterStatus> countUnconfirmedReplicas,
+            long minEpoch,
+            Deadline deadline)
             throws InterruptedException {
         Console console = System.console();
         boolean isTerminal = console != null && console.isTerminal();
@@ -91,7 +111,10 @@ final class BacklogWait {
             ClusterStatus status = statusSource.get();
             long elapsedNanos = System.nanoTime() - startNanos;
             Backlog backlog = status.getBacklog();
-            long backlogRecords = Math.max(backlog.getTotalRecords(), status.getEpoch() < minEpoch ? 1 : 0);
+            long unconfirmedCount = countUnconfirmedReplicas.applyAsLong(status);
+            boolean isExact = backlog.isExact() && unconfirmedCount == 0;
+            long backlogRecords =
+                    Math.max(backlog.getTotalRecords() + unconfirmedCount, status.getEpoch() < minEpoch ? 1 : 0);
             if (backlogRecords < previousRecords) {
                 lastProgressNanos = elapsedNanos;
             }
@@ -102,7 +125,7 @@ final class BacklogWait {
                     ? elapsedNanos - lastProgressNanos >= maxStall.toNanos()
                     : deadline.isExpired();
             boolean isLast = backlogRecords == 0 || isTimedOut;
-            String line = (backlog.isExact() || backlogRecords == 0
+            String line = (isExact || backlogRecords == 0
                             ? progress.addSample(elapsedNanos, backlogRecords)
                             : progress.formatLowerBound(backlogRecords))
                     + (faults.isEmpty() ? "" : " (" + faults + ")");
@@ -117,7 +140,7 @@ final class BacklogWait {
             if (isTimedOut) {
                 throw new ArcstoreException(
                         ErrorCode.UNAVAILABLE,
-                        "the migration backlog is still " + (backlog.isExact() ? "" : "at least ") + backlogRecords
+                        "the migration backlog is still " + (isExact ? "" : "at least ") + backlogRecords
                                 + " records after "
                                 + Duration.ofNanos(elapsedNanos).toSeconds()
                                 + " s" + (faults.isEmpty() ? "" : ", and " + faults)

@@ -26,7 +26,7 @@ public final class WaitCommand extends AdminCommand {
         long minEpoch = backlogWait
                 .waitForMembers(() -> ControllerCalls.fetchLatestTopology(client, deadline), nodeCount, deadline)
                 .getEpoch();
-        ClusterStatus status = backlogWait.waitForEmptyBacklog(client::getStatus, minEpoch, deadline);
+        ClusterStatus status = backlogWait.waitForCurrentReplicas(client::getStatus, minEpoch, deadline);
         updateClusterFile(status);
         long epoch = status.getEpoch();
         output.printResult(

@@ -9,8 +9,10 @@ import io.arcstore.model.Arc;
 import io.arcstore.model.ClusterSettings;
 import io.arcstore.model.ClusterState;
 import io.arcstore.model.Extent;
+import io.arcstore.model.Fence;
 import io.arcstore.model.Interval;
 import io.arcstore.model.Member;
+import io.arcstore.model.Placement;
 import io.arcstore.model.Topology;
 import io.arcstore.model.TopologyDelta;
 import io.arcstore.model.Usage;
@@ -22,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,24 +60,7 @@ class BacklogWaitTest {
     @ParameterizedTest
     @CsvSource({"80,false", "90,true"})
     void stalledWaitNamesANearlyFullDisk(long usedBytes, boolean isNamed) {
-        ReplicaStatus replica = new ReplicaStatus(
-                Arc.createInitial(1, new Extent(Interval.ALL, null), List.of("n1")),
-                List.of(),
-                "n1",
-                true,
-                new Usage(1, usedBytes),
-                true,
-                List.of(),
-                List.of(),
-                0,
-                0,
-                false,
-                false,
-                false,
-                false,
-                false,
-                List.of(),
-                List.of());
+        ReplicaStatus replica = createReplica(List.of("n1"), "n1", usedBytes, List.of());
         DiskSpace space = new DiskSpace(100 - usedBytes, 100, false, false, false);
         Response.NodeStatus node =
                 new Response.NodeStatus("n1", "test", 1, 1, List.of(), List.of(replica), null, 0, null, space);
@@ -112,6 +98,58 @@ class BacklogWaitTest {
 
         assertThatThrownBy(() -> backlogWait.waitForEmptyBacklog(() -> status, 0, Deadline.NONE))
                 .hasMessageContaining("still at least 1 records");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n1,true", ",false"})
+    void waitCountsAnUnreachableOwnerThatMayBeBehind(@Nullable String leaderId, boolean isLagging)
+            throws InterruptedException {
+        ClusterStatus status = createStatusWithoutSecondOwner(leaderId, isLagging);
+
+        assertThatThrownBy(() -> backlogWait.waitForCurrentReplicas(() -> status, 0, Deadline.NONE))
+                .hasMessageContainingAll("still at least 1 records", "n2 in zone z1 is unreachable");
+        assertThat(backlogWait.waitForEmptyBacklog(() -> status, 0, Deadline.NONE))
+                .isSameAs(status);
+    }
+
+    @Test
+    void waitEndsBesideAnUnreachableOwnerThatIsCurrent() throws InterruptedException {
+        ClusterStatus status = createStatusWithoutSecondOwner("n1", /* isLagging= */ false);
+
+        assertThat(backlogWait.waitForCurrentReplicas(() -> status, 0, Deadline.NONE))
+                .isSameAs(status);
+    }
+
+    private static ClusterStatus createStatusWithoutSecondOwner(@Nullable String leaderId, boolean isLagging) {
+        ReplicaStatus replica = createReplica(List.of("n1", "n2"), leaderId, 1, isLagging ? List.of("n2") : List.of());
+        Placement row = new Placement(1, replica.arc(), "n1", Fence.NONE, null, null);
+        Response.NodeStatus node =
+                new Response.NodeStatus("n1", "test", 1, 0, List.of(), List.of(replica), null, 0, null, null);
+        return new ClusterStatus(
+                Topology.create(new TopologyDelta("test", 0, 1, TOPOLOGY.getCluster(), List.of(row))),
+                List.of(new NodeReport(MEMBERS.getFirst(), node), new NodeReport(MEMBERS.getLast(), null)));
+    }
+
+    private static ReplicaStatus createReplica(
+            List<String> owners, @Nullable String leaderId, long usedBytes, List<String> laggingIds) {
+        return new ReplicaStatus(
+                Arc.createInitial(1, new Extent(Interval.ALL, null), owners),
+                List.of(),
+                leaderId,
+                true,
+                new Usage(1, usedBytes),
+                true,
+                List.of(),
+                List.of(),
+                0,
+                0,
+                false,
+                false,
+                false,
+                false,
+                false,
+                laggingIds,
+                List.of());
     }
 
     private static Topology createTopology(List<Member> members, List<String> joiningNodeIds) {
