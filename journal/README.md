@@ -187,6 +187,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [A leader with a slow link was not replaced](slow-link-keeps-leader.md)
 - [A repeated checkout got DRAINING after its item had sold out](repetition-after-sold-out.md)
 - [The attempts of one large transaction refused each other](attempts-refuse-each-other.md)
+- [A failed transaction named an operation that no serial order fails at](failed-part-holds-no-lock.md)
 
 ### Bugs: split roots
 
@@ -249,6 +250,9 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [Outages of zones, and maintenance](zones-and-maintenance.md)
 - [A command whose reply was lost took effect twice](committed-command-ran-again.md)
 - [A stopping node printed a stack trace](accept-during-shutdown.md)
+- [A backup sent every attempt to the owner that had failed](backup-repeats-failed-owner.md)
+- [Two backups into one directory both succeeded](concurrent-backups.md)
+- [A full pipe on standard error stopped a node](full-standard-error.md)
 
 ### Bugs: restarts and old disks
 
@@ -287,6 +291,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [Scans skipped documents in an evicted empty interval](stale-empty-interval.md)
 - [A full disk ended a node with LANGUAGE=de](translated-errno-messages.md)
 - [A truncated manifest made RocksDB delete intact tables](truncated-manifest-deleted-tables.md)
+- [A failed copy of a log segment kept deleted text](leftover-segment-copy.md)
 
 ### Bugs: damage
 
@@ -323,6 +328,8 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [An unverified node kept the only copy](unverified-node-keeps-only-copy.md)
 - [A quarantined store and lost log records raised no alert](worst-damage-raised-no-alert.md)
 - [An accepted loss undid writes that a client had seen](writes-seen-before-their-outcome.md)
+- [Tables were deleted when the manifest's checksum was lost too](manifest-without-witness.md)
+- [A kill during a save left an invalid line](partial-saved-line.md)
 
 ### Bugs: clients, gateway and commands
 
@@ -362,6 +369,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [A stale version matched after `export` and `import`](version-matches-after-import.md)
 - [Wide reads exhausted the heap of a gateway](wide-reads-exhaust-gateway.md)
 - [The history of many arcs exceeded the header limits of HTTP libraries](history-header-of-many-arcs.md)
+- [Responses were lost after a client's half-close](half-closed-http-connections.md)
 
 ### Bugs: security
 
@@ -380,6 +388,8 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [Truncated CA and token files were loaded](truncated-credential-files.md)
 - [A node loaded certificates with which it could not work](unusable-certificate-loaded.md)
 - [A waiting read of a feed outlived its token](feed-wait-outlives-token.md)
+- [A gateway named the prefixes of its own token](gateway-names-own-token.md)
+- [A node started on a truncated root token](truncated-root-token-at-start.md)
 
 ### Bugs: formats and upgrades
 

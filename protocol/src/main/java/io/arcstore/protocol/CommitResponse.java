@@ -37,13 +37,18 @@ public sealed interface CommitResponse extends Response {
             implements Vote {}
 
     /**
-     * The part has stored nothing, and the request must fail, unless its idempotency key has a result.
+     * The part has stored no change, and the request must fail, unless its idempotency key has a result.
      *
      * @param operationIndex null unless one statement is the cause
+     * @param intentId then that of an intent without changes, whose locks keep the cause in place until it is aborted
      */
     @Tag(7812)
     @Since(Feature.CHANGE_SETS)
-    record Failed(ErrorCode code, String message, @Nullable Integer operationIndex) implements Vote {}
+    record Failed(
+            ErrorCode code,
+            String message,
+            @Nullable Integer operationIndex,
+            @Nullable Long intentId) implements Vote {}
 
     /**
      * An earlier request with the same idempotency key has committed. The indexes of {@code results} are those of that request.

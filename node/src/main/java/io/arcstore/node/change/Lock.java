@@ -42,6 +42,16 @@ public record Lock(Position position, Mode mode) {
         return locks;
     }
 
+    /** Returns shared locks on the documents of {@code statements}, in ascending order. They suffice to evaluate them. */
+    public static List<Lock> listSharedLocks(List<Statement> statements) {
+        return statements.stream()
+                .map(Statement::position)
+                .distinct()
+                .sorted()
+                .map(position -> new Lock(position, Mode.SHARED))
+                .toList();
+    }
+
     public boolean isExclusive() {
         return mode != Mode.SHARED;
     }

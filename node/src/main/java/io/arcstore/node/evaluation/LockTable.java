@@ -97,6 +97,12 @@ public final class LockTable {
         return intentsByPart.get(new PartId(attemptId, address));
     }
 
+    /** Returns whether an intent has a shared lock at the position of an exclusive one of {@code locks}. */
+    public boolean hasSharedHolder(List<Lock> locks) {
+        return !sharedLocks.isEmpty()
+                && locks.stream().anyMatch(lock -> lock.isExclusive() && sharedLocks.containsKey(lock.position()));
+    }
+
     /** Returns the hashes of the roots in which a request has waited since the last call. */
     public Set<Long> takeContendedRoots() {
         Set<Long> rootHashes = contendedRootHashes;

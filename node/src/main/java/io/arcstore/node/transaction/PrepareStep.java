@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A repeated prepare that finds its intent votes for it again: its locks have kept the documents unchanged. One that comes later stores
  * a new intent, whose id no commit row lists, and which the {@link IntentResolver} therefore aborts.
+ *
+ * <p>A failed statement gets an intent too, with shared locks and no changes. The failure of a request names its first failed operation, so
+ * it must still hold when the decider evaluates the earlier ones.
  */
 final class PrepareStep extends Step {
     private final CommitRequest.Prepare prepare;
@@ -44,6 +47,10 @@ final class PrepareStep extends Step {
     private Map<Position, TransactionRow.Intent> predecessors = Map.of();
 
     private boolean maySpeculate;
+
+    /** Whether an evaluation under shared locks has succeeded, so that the next one needs the exclusive ones. */
+    private boolean hasSucceeded;
+
     private @Nullable ExpensivePrepare expensivePrepare;
 
     PrepareStep(StepCall call, CommitRequest.Prepare prepare) {
@@ -75,7 +82,7 @@ final class PrepareStep extends Step {
             sendResponse(new CommitResponse.Conflict("arc " + replica.getArcId() + " cannot repeat its vote"));
             return false;
         }
-        if (ownIntent != null && !prepare.hasResults()) {
+        if (ownIntent != null && ownIntent.changesDocuments() && !prepare.hasResults()) {
             // The vote needs nothing from a second evaluation, which could wait behind those of the other parts.
             answerAfterCommit(createVote(ownIntent, List.of()));
             return false;
@@ -98,6 +105,8 @@ final class PrepareStep extends Step {
                         this::canStoreRow, ErrorCode.OVERLOADED, "has too many bytes of transactions in progress");
             }
         } else {
+            // The holder may have failed, as all do on a sold-out item, and failures need not wait for each other.
+            setSharedLocking(!hasSucceeded && leader.getLocks().hasSharedHolder(locks));
             return admitLocks(prepare.attempt()::startStamp, prepare.attempt()) && admitMemory();
         }
         return false;
@@ -113,10 +122,18 @@ final class PrepareStep extends Step {
             // The failure may rest on an intent that will be aborted.
             maySpeculate = false;
             submitAgain();
+        } else if (evaluation instanceof Evaluation.Failure failure && ownIntent != null) {
+            answerAfterCommit(createFailure(failure, ownIntent));
         } else if (evaluation instanceof Evaluation.Failure failure) {
-            answerAfterCommit(new CommitResponse.Failed(failure.code(), failure.message(), failure.operationIndex()));
+            storeFailure(failure);
+        } else if (ownIntent != null && !ownIntent.locks().equals(locks)) {
+            // Only an accepted loss changes a locked document.
+            sendResponse(new CommitResponse.Conflict("arc " + replica.getArcId() + " cannot repeat its vote"));
         } else if (ownIntent != null) {
             answerAfterCommit(createVote(ownIntent, ((Evaluation.Success) evaluation).results()));
+        } else if (needsOnlySharedLocks()) {
+            hasSucceeded = true;
+            submitAgain();
         } else if (admitSeals()) {
             storeIntent((Evaluation.Success) evaluation);
         }
@@ -226,27 +243,41 @@ final class PrepareStep extends Step {
     }
 
     private void storeIntent(Evaluation.Success success) {
-        if (expensivePrepare != null) {
-            expensivePrepare.stopQueries();
+        TransactionRow.Intent intent = createIntent(success.changes(), locks);
+        CommitResponse.Prepared vote = createVote(intent, success.results());
+        if (isSpeculative()) {
+            transactions.services.counters().increment(Counter.CHAINED_INTENTS);
         }
-        TransactionRow.Intent intent = new TransactionRow.Intent(
+        commitIntent(intent, Change.countBytes(intent.changes()) + WriteResult.countBytes(vote.results()), vote);
+    }
+
+    private void storeFailure(Evaluation.Failure failure) {
+        TransactionRow.Intent intent =
+                createIntent(List.of(), Lock.listSharedLocks(getStatements().subList(0, failure.operationIndex() + 1)));
+        commitIntent(intent, 0, createFailure(failure, intent));
+    }
+
+    private TransactionRow.Intent createIntent(List<Change> changes, List<Lock> heldLocks) {
+        return new TransactionRow.Intent(
                 transactions.services.createId(),
                 prepare.attempt(),
                 prepare.address(),
                 prepare.primary(),
                 leader.chooseTime(0),
-                success.changes(),
-                locks,
+                changes,
+                heldLocks,
                 prepare.key(),
                 isInsertOnly());
-        CommitResponse.Prepared vote = createVote(intent, success.results());
-        if (isSpeculative()) {
-            transactions.services.counters().increment(Counter.CHAINED_INTENTS);
+    }
+
+    private void commitIntent(TransactionRow.Intent intent, long valueBytes, CommitResponse.Vote vote) {
+        if (expensivePrepare != null) {
+            expensivePrepare.stopQueries();
         }
         commitEntry(
                 new ChangeSet(intent.timeMicros(), 0, List.of(), null, TransactionStep.ofStored(intent)),
                 List.of(),
-                Change.countBytes(intent.changes()) + WriteResult.countBytes(vote.results()),
+                valueBytes,
                 () -> {
                     transactions.resolver.watchIntents();
                     sendResponse(vote);
@@ -267,6 +298,10 @@ final class PrepareStep extends Step {
     }
 
     private static CommitResponse.Failed createFailure(Outcome.Refused refusal) {
-        return new CommitResponse.Failed(refusal.code(), refusal.message(), null);
+        return new CommitResponse.Failed(refusal.code(), refusal.message(), null, null);
+    }
+
+    private static CommitResponse.Failed createFailure(Evaluation.Failure failure, TransactionRow.Intent intent) {
+        return new CommitResponse.Failed(failure.code(), failure.message(), failure.operationIndex(), intent.id());
     }
 }

@@ -219,6 +219,8 @@ final class VoteCollector {
         PartPlan part = parts.get(partIndex);
         if (response instanceof CommitResponse.Prepared vote) {
             preparedParts.put(partIndex, new PreparedPart(part.address(), vote.intentId(), part.primary()));
+        } else if (response instanceof CommitResponse.Failed vote && vote.intentId() != null) {
+            preparedParts.put(partIndex, new PreparedPart(part.address(), vote.intentId(), part.primary()));
         }
         if (isAborted) {
             abortParts();

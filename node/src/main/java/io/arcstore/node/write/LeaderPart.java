@@ -65,6 +65,7 @@ public abstract class LeaderPart implements Part {
     private @Nullable Long waitDeadlineNanos;
     private @Nullable Long conflictDeadlineNanos;
     private boolean isPaced;
+    private boolean needsOnlySharedLocks;
 
     /** Gives the turn in the {@link WritePacer} to the next large write. */
     private @Nullable Runnable pacedTurn;
@@ -256,7 +257,7 @@ public abstract class LeaderPart implements Part {
         if (lockRequest == null) {
             lockRequest = new LockRequest(
                     getRootHash(),
-                    Lock.listLocks(statements),
+                    needsOnlySharedLocks ? Lock.listSharedLocks(statements) : Lock.listLocks(statements),
                     key,
                     startStamp.getAsLong(),
                     holder,
@@ -285,6 +286,19 @@ public abstract class LeaderPart implements Part {
             refuseAsOverloaded();
         }
         return false;
+    }
+
+    /** With {@code isShared}, {@link #admitLocks} admits an evaluation whose changes must be discarded. */
+    protected final void setSharedLocking(boolean isShared) {
+        if (isShared != needsOnlySharedLocks) {
+            leaveLockQueue();
+            lockRequest = null;
+            needsOnlySharedLocks = isShared;
+        }
+    }
+
+    protected final boolean needsOnlySharedLocks() {
+        return needsOnlySharedLocks;
     }
 
     protected final boolean admitSeals() {

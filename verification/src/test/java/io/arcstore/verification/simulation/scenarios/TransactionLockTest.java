@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.arcstore.model.ErrorCode;
 import io.arcstore.model.Role;
 import io.arcstore.protocol.CommitRequest;
+import io.arcstore.protocol.CommitResponse;
 import io.arcstore.protocol.PeerMessage;
 import io.arcstore.protocol.write.WriteResult;
 import io.arcstore.verification.history.Mutation;
@@ -106,6 +107,57 @@ class TransactionLockTest extends TransactionScenario {
         client.put(STOCK, formatCounter(INITIAL_STOCK + 1)).awaitValue();
         assertThat(awaitCounterValues(List.of(sendTransaction(purchase)))).containsExactly(0);
         assertThat(client.awaitJson(order.coordinate())).isEqualTo(OLD_VALUE);
+    }
+
+    /** The stock suffices only after the order exists, so no serial order lets the increment pass and the patch fail. */
+    @Test
+    void failureOfAnotherPartHoldsUntilTheDeciderHasEvaluatedTheEarlierOperations() {
+        MessageHold failures = holdReplies(CommitResponse.Failed.class, Role.SECONDARY);
+        Reply<WriteResult> transaction =
+                sendTransaction(createIncrement(STOCK, -INITIAL_STOCK - 1), Mutation.patch(ORDERS + "/1", NEW_VALUE));
+        awaitHeldMessage(failures);
+        Reply<Long> order = client.put(ORDERS + "/1", OLD_VALUE);
+        cluster.runFor(20 * MILLISECOND);
+        if (order.isDone()) {
+            client.put(STOCK, formatCounter(INITIAL_STOCK + 1)).awaitValue();
+        }
+
+        failures.release();
+
+        assertThat(awaitErrorCode(transaction)).isEqualTo(ErrorCode.CONDITION_FAILED);
+        order.awaitValue();
+    }
+
+    @Test
+    void failuresOnOneDocumentDoNotWaitForEachOther() {
+        Mutation[] purchase = {createIncrement(STOCK, -1), createIncrement(ORDERS + "/1", -1)};
+        MessageHold aborts = holdCalls(CommitRequest.Abort.class, Role.SECONDARY);
+        assertThat(awaitErrorCode(sendTransaction(purchase))).isEqualTo(ErrorCode.CONDITION_FAILED);
+        assertThat(getRows(Role.SECONDARY).hasIntent()).isTrue();
+
+        Reply<WriteResult> second = sendTransaction(purchase);
+        cluster.runFor(15 * MILLISECOND);
+
+        assertThat(second.findErrorCode()).isEqualTo(ErrorCode.CONDITION_FAILED);
+        Reply<WriteResult> restock = sendTransaction(createIncrement(STOCK, 0), createIncrement(ORDERS + "/1", 5));
+        cluster.runFor(15 * MILLISECOND);
+        assertThat(restock.isDone()).as("a success passed the shared locks").isFalse();
+        aborts.release();
+        restock.awaitValue();
+    }
+
+    @Test
+    void repeatedPrepareOfAFailedPartFailsAgain() {
+        MessageHold failures = holdReplies(CommitResponse.Failed.class, Role.SECONDARY);
+        Reply<WriteResult> transaction = sendTransaction(
+                createIncrement(STOCK, -1), Mutation.check(ORDERS + "/1").withIfVersion(1));
+
+        cluster.waitUntil(
+                "the prepare is repeated", () -> failures.getHeldMessages().size() >= 2);
+        failures.release();
+
+        assertThat(awaitErrorCode(transaction)).isEqualTo(ErrorCode.CONDITION_FAILED);
+        assertCheckout(false);
     }
 
     @Test
