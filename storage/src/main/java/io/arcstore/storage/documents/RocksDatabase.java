@@ -345,6 +345,7 @@ public final class RocksDatabase implements AutoCloseable {
                 LockSupport.parkNanos(FAILED_FLUSH_POLL_NANOS);
             } while (listener.isFlushOutOfSpace() && isFlushRunning());
         } finally {
+            disk.endFlush();
             rocks().resumeAllCompactions();
             getAccessLock().unlock();
         }

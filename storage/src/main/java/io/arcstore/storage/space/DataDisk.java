@@ -70,6 +70,9 @@ public final class DataDisk implements AutoCloseable {
     /** Whether a compaction uses the inodes of the ballast, so that no refill may take them. */
     private boolean isReleasedForCompaction;
 
+    /** The same for a repeated flush, which can start a second after its release. */
+    private boolean isReleasedForFlush;
+
     /** The value of {@code compactionTableCount} for which the inode ballast is complete, or -1. */
     private int reservedTableCount = -1;
 
@@ -193,9 +196,16 @@ public final class DataDisk implements AutoCloseable {
         });
     }
 
-    /** Releases ballast for a flush that has found the disk full, also the part that compactions never get. */
+    /** Releases ballast for a flush that has found the disk full, also the part that compactions never get, until {@link #endFlush}. */
     public synchronized void releaseForFlush() {
+        isReleasedForFlush = true;
         var _ = releaseForBlockedWrite(lastFootprint.flushBytes() / 2);
+    }
+
+    /** The flush may still wait for its thread, so the next refill is a whole interval away. */
+    public synchronized void endFlush() {
+        isReleasedForFlush = false;
+        nextLimitProbeNanos = System.nanoTime() + LIMIT_PROBE_INTERVAL.toNanos();
     }
 
     /** {@code maxTableCount} is the number of tables that the compactions which can run together write. */
@@ -267,7 +277,8 @@ public final class DataDisk implements AutoCloseable {
     /** After a blocked write, tests for the limits that the free space does not show: a quota, and the number of inodes. */
     private void probeHiddenLimits(DiskBudget budget) throws IOException {
         isReleasedForCompaction &= isCompactionRunning || System.nanoTime() - compactionRetryDeadlineNanos < 0;
-        if (isReleasedForCompaction || (isAtHiddenLimit && System.nanoTime() - nextLimitProbeNanos < 0)) {
+        if (isReleasedForCompaction
+                || (isAtHiddenLimit && (isReleasedForFlush || System.nanoTime() - nextLimitProbeNanos < 0))) {
             return;
         }
         nextLimitProbeNanos = System.nanoTime() + LIMIT_PROBE_INTERVAL.toNanos();

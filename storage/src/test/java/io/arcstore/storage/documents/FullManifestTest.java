@@ -170,6 +170,29 @@ class FullManifestTest {
         }
     }
 
+    @Test
+    @Timeout(120)
+    void lateFlushKeepsTheInodesThatWereReleasedForIt() throws Exception {
+        try (TmpfsMount mount = TmpfsMount.mount(directory, 32)) {
+            mount.limitInodes(100);
+            Files.createFile(directory.resolve("ballast"));
+            createEmptyFiles(Files.createDirectory(directory.resolve("ballast-inodes")), 48);
+            assertThatIOException().isThrownBy(() -> createEmptyFiles(directory, 100));
+            try (DataDisk disk = DataDisk.open(directory)) {
+                disk.setStorePoller(() -> StoreFootprint.EMPTY);
+
+                disk.releaseForFlush();
+                // A repeated flush can wait this long for a failed one, and the ballast is refilled once a second.
+                Thread.sleep(1100);
+                var _ = disk.applyBudget();
+
+                assertThat(catchThrowable(() -> Files.createFile(directory.resolve("table"))))
+                        .as("the repeated flush")
+                        .isNull();
+            }
+        }
+    }
+
     /** Another program has taken the inodes that an earlier process released for its compactions. */
     @Test
     @Timeout(120)
@@ -218,13 +241,14 @@ class FullManifestTest {
             try (ModelledStore store = new ModelledStore(directory)) {
                 RocksDB rocks = store.getStore().getDatabase().rocks();
                 // The repetition of a blocked flush aborts compactions, so one attempt does not suffice.
+                Throwable lastFailure = null;
                 for (int attempt = 0; attempt < 20 && countTopLevelTables(rocks) > 0; attempt++) {
-                    var _ = forceCompaction(store);
+                    lastFailure = forceCompaction(store);
                     Thread.sleep(100);
                 }
 
                 assertThat(countTopLevelTables(rocks))
-                        .as("the tables of level 0 after the restart")
+                        .as("the tables of level 0 after the restart; the last compaction failed with %s", lastFailure)
                         .isZero();
             }
         }
