@@ -188,6 +188,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [A repeated checkout got DRAINING after its item had sold out](repetition-after-sold-out.md)
 - [The attempts of one large transaction refused each other](attempts-refuse-each-other.md)
 - [A failed transaction named an operation that no serial order fails at](failed-part-holds-no-lock.md)
+- [Concurrent puts blocked replication](puts-blocked-replication.md)
 
 ### Bugs: split roots
 
@@ -253,6 +254,12 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [A backup sent every attempt to the owner that had failed](backup-repeats-failed-owner.md)
 - [Two backups into one directory both succeeded](concurrent-backups.md)
 - [A full pipe on standard error stopped a node](full-standard-error.md)
+- [`archive stop` dropped the last writes beside a clock that was ahead](archive-stop-clock.md)
+- [One long index key left a root half restored](long-key-halves-restored-root.md)
+- [A backup by the command of 0.3.1 lacked expiry times and indexes](old-backup-drops-expiry.md)
+- [A second restore kept documents of an interrupted one](second-restore-mixes-moments.md)
+- [The backlog was zero before a returned zone had its replicas](returning-zone-had-no-backlog.md)
+- [`cluster wait` succeeded beside an owner that was down and behind](wait-beside-a-stopped-owner.md)
 
 ### Bugs: restarts and old disks
 
@@ -276,6 +283,9 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [Seeds that are not the address of one node](seed-names.md)
 - [A stale leader and one old disk stopped an arc for good](stale-leader-with-old-disk.md)
 - [The proof against a fork was guessed or forgotten](unrecorded-fork-proof.md)
+- [Two emptied owners rewind an arc to a lagging third](emptied-majority-rewinds-arc.md)
+- [A witness of old disks was ignored if it answered after 1 s](late-witness-was-ignored.md)
+- [A power cut made a new member look like evidence of old disks](power-cut-forgot-a-member.md)
 
 ### Bugs: storage
 
@@ -292,6 +302,8 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [A full disk ended a node with LANGUAGE=de](translated-errno-messages.md)
 - [A truncated manifest made RocksDB delete intact tables](truncated-manifest-deleted-tables.md)
 - [A failed copy of a log segment kept deleted text](leftover-segment-copy.md)
+- [The ballast took back the inodes that it had released for a flush](refill-takes-inodes-of-a-flush.md)
+- [The index of a table exceeded the memory of a node](table-index-exceeded-memory.md)
 
 ### Bugs: damage
 
@@ -370,6 +382,10 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [Wide reads exhausted the heap of a gateway](wide-reads-exhaust-gateway.md)
 - [The history of many arcs exceeded the header limits of HTTP libraries](history-header-of-many-arcs.md)
 - [Responses were lost after a client's half-close](half-closed-http-connections.md)
+- [A command spent its timeout on its own start](command-start-in-timeout.md)
+- [An import beside a unique index failed on a valid file](import-unique-index.md)
+- [Python reported a committed transaction as refused](python-unreadable-result.md)
+- [Starting clients exhausted the heap of their seeds](topology-replies-exhausted-heap.md)
 
 ### Bugs: security
 
@@ -407,3 +423,5 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [The locality check refused a documented list of nodes](locality-check-of-hedged-pages.md)
 - [The seeds stopped finding a planted bug](seed-sensitivity.md)
 - [New seeds for 0.4.0](seeds-for-0.4.0.md)
+- [Two checks of `FaultHarnessIT` could test nothing](harness-old-disk.md)
+- [The promises against the manual of 0.4.0](promises-of-0.4.0.md)

@@ -1,6 +1,6 @@
 # Open items
 
-Known misses and findings that nobody has fixed, beside the [known issues](../docs/known-issues.md). [Performance](../docs/performance.md) has the current figures.
+Known misses and findings that nobody has fixed, beside the [known issues](../README.md#known-issues). [Performance](../docs/performance.md) has the current figures.
 
 ## Latency
 
@@ -12,7 +12,6 @@ Known misses and findings that nobody has fixed, beside the [known issues](../do
 - The split seller's page needs the leader of every written partition, so it is slow for the first 40 to 100 ms of a fault. Leaderships return to a node whose other arcs are catching up ([split-root-leaders.md](split-root-leaders.md)).
   Its median is 3.3 to 3.8 times the shoppers' on three nodes of one machine, and 3.9 times at 10,500 orders/s. Clock skew of the client slows it, and a read can delay that root's writes by up to 128 ms ([split-root-pages.md](split-root-pages.md)).
 - Heavy users raise page p99 above 15 ms on a contended host, and puts of 4 MiB as the first heavy user do on any. Large writes are validated before they are paced. Backups have no byte rate ([heavy-users.md](heavy-users.md)).
-- The first call of a JVM loads about 1,170 classes on its I/O thread while its timeout runs. That takes 0.4 s of CPU time, as in 0.3.1, so a starved command can report a live cluster as unreachable.
 - A large write to an arc without a recent low watermark is uploaded twice, since its first attempt only learns that index. At 100 KB/s, a put of 400 KB took 8.1 s instead of 4.1, as in 0.3.1.
 - A client that is cut from a leader while over 4 KiB of its requests are unanswered there does not relay those of 1 KiB or more before their timeout. With a moving cut and kills, 5 of 18,285 writes ended with `OUTCOME_UNKNOWN`.
 - Training a dictionary takes a core for seconds beside pages.
@@ -78,6 +77,11 @@ From [its runs](fleet-with-checkouts.md):
 
 None is confirmed.
 
+- `FullManifestTest` has hung twice without a thread dump ([refill-takes-inodes-of-a-flush.md](refill-takes-inodes-of-a-flush.md)).
+- `DrainCheck` requires `drain` to succeed, so a paused node beside a stalled disk fails `FaultHarnessIT`.
+- `index create` during `drain --all` was still at 0 of 80 arcs after 4 minutes, once.
+- In a feed, a put after a recursive delete in the same transaction carries the old `previous_document`. `"if_exists": false` is unconditional. 64 feed iterators on one URL may take all connections of a client.
+- The fix of [a backup beside a hung read](backup-repeats-failed-owner.md) has a unit test, but its case was not reached on real processes.
 - With a feed and about 1,100 arcs on four starved cores, `REPLACE_DEAD_NODE` twice missed its 120 s after an override, far below its migration rate. Run it on idle cores, with and without the mirror ([change-feed.md](change-feed.md#measurements)).
 - A socket that moves between I/O threads while the node reopens its stores may register with a loop that has already closed its sockets. Its client would wait for a timeout. Found by reading.
 - Half of `RLIMIT_NOFILE` is left to files and peers, but RocksDB keeps every table open. A low limit and a large store can still end the node. Found by reading.
@@ -136,7 +140,6 @@ None is confirmed.
 - Conflicting transactions whose commit takes a quarter of the timeout can still end with `OUTCOME_UNKNOWN` ([enabling-change-sets.md](enabling-change-sets.md)).
 - [Chains](chained-intents.md) are fast only while the carts are alike. 20 buyers made 1,050 checkouts/s with two or three counters, in single runs of 6 s on a shared machine. That fell to 680 when 5% failed in another root,
   to 310 when 3% had the other counter first, and to 120 with three counters when only half of the orders had `if_absent`. The probable cause of the last: a prepare without a load passes one with a load, so two chains disagree, and only the timeout of 100 ms ends that cycle.
-- A failed part holds no lock. So `operation_index` names a condition that was false during the request, but an earlier operation in another part may have been false at that moment too. Found by reading.
 - Only one in eight seeds of `--accept-loss` stays on the old path, which every upgrade still uses.
 - One part that takes over 2 s to evaluate, while no other part votes, restarts its transaction each time.
 - Batches of a client of 0.3.1 are decided by the first partition, so those that share a document in another one take turns.

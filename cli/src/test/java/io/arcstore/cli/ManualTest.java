@@ -146,9 +146,12 @@ class ManualTest {
         assertThat(page).as("run scripts/update-reference").content().isEqualTo(expectedText);
     }
 
-    /** Counts as {@code wc -w} does. */
+    /** Counts as {@code wc -w} does. The known issues have no limit, because they must be complete. */
     private static long countWords(Path page) throws IOException {
-        return Pattern.compile("\\S+").matcher(Files.readString(page)).results().count();
+        return Pattern.compile("\\S+")
+                .matcher(Files.readString(page).replaceFirst("(?s)\n## Known issues\n.*?\n## ", "\n## "))
+                .results()
+                .count();
     }
 
     private static String formatLimit(String constantName, int value) {

@@ -37,6 +37,6 @@ final class ExpectedFailureInterceptor implements InvocationInterceptor {
             }
             throw new AssertionError("the failure does not match the expected /" + regex + "/", failure);
         }
-        throw new AssertionError("the test passed; remove @ExpectedFailure and its row in docs/known-issues.md");
+        throw new AssertionError("the test passed; remove @ExpectedFailure and its line in the README");
     }
 }
