@@ -406,6 +406,7 @@ the [manual](../README.md#documentation) describes today's. [Open items](open-it
 - [A waiting read of a feed outlived its token](feed-wait-outlives-token.md)
 - [A gateway named the prefixes of its own token](gateway-names-own-token.md)
 - [A node started on a truncated root token](truncated-root-token-at-start.md)
+- [A query named the owners of a foreign root](query-names-foreign-owners.md)
 
 ### Bugs: formats and upgrades
 

@@ -20,3 +20,12 @@ The CI refused four submissions of 0.4.0, and keeps only the end of the output. 
 
 Planted failures, with narrowed jobs on four cores, were named in the last lines: an assertion, an exception, a timeout and an uninterruptible hang in JUnit; NullAway; the Java format; ruff; mypy; a failure and a hang in each of pytest and
 node's runner; a page of the manual; the first step of the examples; and `promtool`. For a hang in node's runner, the summary has only the file.
+
+## Runs and their failures
+
+| Run | Result | Cause |
+|---|---|---|
+| Whole, before any fix | `MaximumLoadIT` failed, after 2,304 s | [Starvation](ci-scheduling.md), and [attempts that refused each other](attempts-refuse-each-other.md) |
+| Whole, on the same code and a faster machine | `LocalClusterIT` failed, after 1,286 s | [A connection during a shutdown](accept-during-shutdown.md). Two runs of the fault harness shared three cores with its first stage. |
+| Unit tests, with some fixes | `FullManifestTest` failed, and `ManualTest` | Probably [the refill of the ballast](refill-takes-inodes-of-a-flush.md); journal entries that the index lacked |
+| Unit tests, with most fixes | `ManualTest` failed | The same index |

@@ -79,6 +79,8 @@ None is confirmed.
 
 - `FullManifestTest` has hung twice without a thread dump ([refill-takes-inodes-of-a-flush.md](refill-takes-inodes-of-a-flush.md)).
 - `DrainCheck` requires `drain` to succeed, so a paused node beside a stalled disk fails `FaultHarnessIT`.
+- By reading: an interrupted restore stays listed, and the same command resumes its moment days later. A paused node of a killed restore may write after the documented 15 s.
+  A node that starts more than `--max-lag` ahead expires unarchived changes. A long-paused coordinator may reuse a stale manifest. A restore into an unfinalized cluster does not check for expiry times first.
 - `index create` during `drain --all` was still at 0 of 80 arcs after 4 minutes, once.
 - In a feed, a put after a recursive delete in the same transaction carries the old `previous_document`. `"if_exists": false` is unconditional. 64 feed iterators on one URL may take all connections of a client.
 - The fix of [a backup beside a hung read](backup-repeats-failed-owner.md) has a unit test, but its case was not reached on real processes.

@@ -77,6 +77,18 @@ public record AccessToken(
         }
     }
 
+    /** Returns whether the token covers any part of the subtree of {@code coordinate}. */
+    public boolean overlapsSubtree(Coordinate coordinate) {
+        return prefixes.isEmpty()
+                || prefixes.stream().anyMatch(prefix -> {
+                    int segmentCount = Math.min(
+                            prefix.segments().size(), coordinate.segments().size());
+                    return prefix.segments()
+                            .subList(0, segmentCount)
+                            .equals(coordinate.segments().subList(0, segmentCount));
+                });
+    }
+
     /** Throws FORBIDDEN unless the token may access every coordinate that matches {@code pattern}. */
     public void requirePattern(CoordinatePattern pattern) {
         Coordinate prefix = pattern.findLiteralPrefix();

@@ -300,7 +300,8 @@ public final class Router {
         compileAndRun(
                 () -> {
                     IndexReader indexReader = new IndexReader(context, reader, budget, query, onSuccess, onFailure);
-                    if (query.root() != null) {
+                    // The refusal of a non-owner names the owners, which a token may not learn of a foreign root.
+                    if (query.root() != null && query.token().overlapsSubtree(Coordinate.parse(query.root()))) {
                         table.checkOwner(PositionCodec.encode(Coordinate.parse(query.root()), getRootDepths()));
                     }
                     return indexReader;

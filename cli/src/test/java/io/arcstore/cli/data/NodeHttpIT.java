@@ -142,6 +142,13 @@ class NodeHttpIT {
                             node.sendRequest("GET", "/metrics", "")))
                     .allSatisfy(response -> assertThat(response.statusCode()).isEqualTo(403));
 
+            assertThat(listUrls())
+                    .as("no node names the owners of a foreign root")
+                    .map(nodeUrl -> sendRequest(
+                                    nodeUrl, token, "POST", "/v1/query", "{\"index\":\"any\",\"root\":\"tenants/2\"}")
+                            .statusCode())
+                    .doesNotContain(200, 400, 421);
+
             cluster.run("token", "revoke", "tenant").requireSuccess();
             TestCluster.waitUntil("the node refuses the token", () -> getOwnDocument.getAsInt() == 401);
         }
